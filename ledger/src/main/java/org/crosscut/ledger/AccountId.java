@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread.Doubt;
-import org.crosscut.ledger.rows.Profile;
-import org.crosscut.ledger.rows.ZeroIds;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable register for an account's id, in its one spelling, as a range of an array. */
@@ -36,9 +34,8 @@ final class AccountId {
     return from == to;
   }
 
-  boolean isPlaceholder(Profile profile) {
-    return Ids.doubt(bytes, from, to) == Doubt.PLACEHOLDER
-        || ZeroIds.isSkipped(profile, bytes, from, to);
+  boolean isPlaceholder() {
+    return Ids.doubt(bytes, from, to) == Doubt.PLACEHOLDER;
   }
 
   /** Refuses it, or gives it its one spelling. */

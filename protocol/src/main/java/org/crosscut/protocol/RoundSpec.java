@@ -134,13 +134,12 @@ public record RoundSpec(
 
   /** Why {@link #checkRunnable} would refuse. */
   public Optional<String> objection() {
-    if (groupSize > 1) return Optional.of(NO_GROUPS);
     if (!Levels.OFFERED.has(level)) {
       return Optional.of(
           "the round is at level %s, and Crosscut %s takes only %s"
               .formatted(level, Release.VERSION, Levels.OFFERED));
     }
-    return Optional.empty();
+    return Optional.of(NO_GROUPS).filter(_ -> groupSize > 1);
   }
 
   /** The hub's site number. */

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 
@@ -74,8 +75,18 @@ public final class Pairs implements AutoCloseable {
   }
 
   static Pairs write(Tiles tiles, Pages pages, BiConsumer<Integer, TileWriter> body) {
-    List<List<Chunk>> chunks = new ArrayList<>(Collections.nCopies(tiles.count(), List.of()));
+    return write(tiles, pages, Collections.nCopies(tiles.count(), List.of()), _ -> true, body);
+  }
+
+  private static Pairs write(
+      Tiles tiles,
+      Pages pages,
+      List<List<Chunk>> before,
+      IntPredicate isWritten,
+      BiConsumer<Integer, TileWriter> body) {
+    List<List<Chunk>> chunks = new ArrayList<>(before);
     tiles.forEachMine(tile -> {
+      if (!isWritten.test(tile)) return;
       TileWriter out = new TileWriter(tiles.from(tile), tiles.to(tile), pages);
       body.accept(tile, out);
       chunks.set(tile, out.finish());
@@ -88,9 +99,16 @@ public final class Pairs implements AutoCloseable {
    * These pairs cannot be read afterwards, and closing either closes both. Collective.
    */
   public Pairs replace(BiConsumer<Integer, TileWriter> body) {
+    return replace(_ -> true, body);
+  }
+
+  /** The same for some tiles. The others stay as they are. */
+  public Pairs replace(IntPredicate isReplaced, BiConsumer<Integer, TileWriter> body) {
     return write(
         tiles,
         pages,
+        chunks,
+        isReplaced,
         (tile, out) -> {
           body.accept(tile, out);
           chunks.get(tile).forEach(chunk -> pages.free(chunk.page()));

@@ -43,10 +43,10 @@ final class Standing {
                   + "|syschangeoperation|header(operation|changeoper)")
           .asMatchPredicate();
 
-  static final String PAID =
+  private static final String PAID =
       "completed complete settled booked posted paid sent executed succeeded success successful"
           + " cleared processed done book acsc accc";
-  static final String UNPAID =
+  private static final String UNPAID =
       "pending pdng declined denied failed failure rejected rjct cancelled canceled canc void"
           + " voided expired";
 

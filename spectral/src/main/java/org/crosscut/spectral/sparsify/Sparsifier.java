@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.Optional;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
@@ -12,7 +11,6 @@ import org.crosscut.spectral.sparsify.draw.Ends;
 import org.crosscut.spectral.sparsify.draw.LocalResistances;
 import org.crosscut.spectral.sparsify.error.Comparison;
 import org.crosscut.spectral.sparsify.error.Measurement;
-import org.crosscut.spectral.sparsify.error.Mend;
 import org.crosscut.spectral.sparsify.error.Remoteness;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
@@ -26,7 +24,7 @@ public final class Sparsifier {
   /** Rounding alone moves a bridge's weight by up to 9.1%. */
   public static final double MIN_EPSILON = 0.1;
 
-  private static final int MAX_REPAIRS = 30;
+  private static final int MAX_REDRAWS = 30;
 
   /** Lowers the error at which a first sample fails, so that a test or a trial gets a repair. */
   private static final String FIRST_LIMIT_PROPERTY = "crosscut.firstErrorLimit";
@@ -36,8 +34,9 @@ public final class Sparsifier {
   private final Remoteness remoteness;
 
   /**
-   * Estimates resistances, samples, measures the sample, and repairs it until the measured error is
-   * within the limit. Collective.
+   * Estimates resistances, samples, and measures the sample. Local faults are mended, and for any
+   * other it is drawn again at higher rates, until the measured error is within the limit.
+   * Collective.
    *
    * @param share no pair joins two ghosts
    * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}, or no repair succeeds
@@ -76,9 +75,9 @@ public final class Sparsifier {
     this.remoteness = Remoteness.of(share, local, slow, budget);
   }
 
-  private double limit(int repairs) {
+  private double limit(int redraws) {
     double first = Double.parseDouble(System.getProperty(FIRST_LIMIT_PROPERTY, "1"));
-    return repairs == 0 ? Math.min(first, ends.budget().limit()) : ends.budget().limit();
+    return redraws == 0 ? Math.min(first, ends.budget().limit()) : ends.budget().limit();
   }
 
   private Sample drawUntilPassed(long seed, Progress progress, Previews previews) {
@@ -90,28 +89,26 @@ public final class Sparsifier {
       try {
         progress.stage("measure");
         shown.fitted(kept, draw.added());
-        Optional<Mend> mend = Optional.empty();
-        for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
+        for (int redraws = 0, mends = 0; redraws <= MAX_REDRAWS; redraws++) {
           Measurement measurement =
-              new Measurement(
+              Measurement.mending(
                   new Comparison(share, kept, ends.bound()::ground),
-                  limit(repairs),
+                  limit(redraws),
                   remoteness,
-                  Hashing.mix(seed, -1, repairs));
+                  Hashing.mix(seed, -1, redraws));
+          kept = measurement.kept();
+          mends += measurement.mends();
           if (measurement.passed()) {
-            mend.map(Mend::edges).ifPresent(shown::patched);
+            if (redraws == 0 && mends > 0) {
+              shown.patched(measurement.patch().edges());
+            }
             return new Sample(
-                kept, measurement.error(), boundedEdges, repairs, repairs > 0 && mend.isEmpty());
+                kept, measurement.error(), boundedEdges, redraws + mends, redraws > 0);
           }
-          mend =
-              repairs == 0 && remoteness.isLargeAndPlain() ? measurement.mend() : Optional.empty();
-          if (mend.isPresent()) {
-            kept = mend.get().applyTo(kept);
-          } else {
-            draw.repair(kept, measurement.raises(repairs)::of);
-            kept.close();
-            kept = draw.fit();
-          }
+          draw.keepWhole(measurement.patch().added());
+          draw.repair(kept, measurement.raises(redraws)::of);
+          kept.close();
+          kept = draw.fit();
         }
         throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
       } catch (RuntimeException | Error e) {

@@ -6,6 +6,7 @@ import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.TileWriter;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Union;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
 
 /**

@@ -14,6 +14,7 @@ import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.rows.Union;
 import org.crosscut.spectral.sparsify.slow.Bridges;
 
 /**
@@ -62,7 +63,14 @@ public final class Draw implements AutoCloseable {
 
   /** Adds the dropped edges that keep the components whole, at their own weights. Collective. */
   public void bridge() {
-    EdgeList edges = Bridges.find(share, files(), ends.slow());
+    keepWhole(Bridges.find(share, files(), ends.slow()));
+  }
+
+  /**
+   * Adds dropped edges at their own weights, which no repair raises. All ranks give them all.
+   * Collective.
+   */
+  public void keepWhole(EdgeList edges) {
     if (edges.size() == 0) {
       return;
     }

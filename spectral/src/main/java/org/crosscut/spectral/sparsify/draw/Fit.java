@@ -7,6 +7,9 @@ import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Union;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,12 @@ final class Fit {
 
   /** No edge is fitted to less than this part of its weight, so none vanishes. */
   private static final float LEAST_PART = 0.25f;
+
+  /**
+   * What a ghost that is vouched for may gain, as a part of the limit on its error. One raised edge
+   * takes up to about this. Payers' top-ups and pulls, which know nothing of each other, add more.
+   */
+  private static final double GHOST_EXCESS_IN_LIMITS = 0.6;
 
   private Fit() {}
 
@@ -64,11 +73,13 @@ final class Fit {
       for (int first = tiles.from(tile); first < tiles.to(tile); first += Tile.CHUNK) {
         int count = Math.min(Tile.CHUNK, tiles.to(tile) - first);
         balance.read(first, count);
+        int ghosts = first < ends.own() ? 0 : count;
+        tolerateInPlace(first, ghosts, ends, balance.conductance, balance.missing);
         wantInPlace(count, balance.gift, balance.room, balance.missing);
         widen(first, count, after, steps);
         pullInPlace(count, balance.missing, steps);
         store(first, count, steps, after);
-        releaseVouched(first, first < ends.own() ? 0 : count, ends, after);
+        releaseVouched(first, ghosts, ends, after);
       }
     });
     tiles.share(after);
@@ -108,11 +119,25 @@ final class Fit {
     }
   }
 
-  /** Fitting such a ghost would undo its raised edges, which stand for other ghosts'. */
+  /**
+   * Fitting a ghost that its bank vouches for would undo its raised edges, which stand for other
+   * ghosts'. So it sheds only what is beyond its tolerance.
+   */
+  private static void tolerateInPlace(
+      int first, int count, Ends ends, float[] conductance, float[] missing) {
+    float part = (float) (GHOST_EXCESS_IN_LIMITS * ends.budget().limit());
+    CrossBankBound bound = ends.bound();
+    for (int i = 0; i < count; i++) {
+      float tolerated = part * (conductance[i] + bound.ground(first + i));
+      missing[i] += Magnitudes.times(ends.oneIfVouchedFor(first + i), tolerated);
+    }
+  }
+
+  /** Such a ghost never pulls upward. */
   private static void releaseVouched(int first, int count, Ends ends, byte[] pull) {
     Hoist.arrays(ends.table(), pull);
     for (int v = first; v < first + count; v++) {
-      pull[v] = (byte) (pull[v] & ends.oneIfVouchedFor(v) - 1);
+      pull[v] = (byte) (pull[v] & (ends.oneIfVouchedFor(v) - 1 | pull[v] >> 31));
     }
   }
 

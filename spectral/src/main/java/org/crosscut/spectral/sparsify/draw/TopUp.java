@@ -7,6 +7,7 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Union;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
 
 /**

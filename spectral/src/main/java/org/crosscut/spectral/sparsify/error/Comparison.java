@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.error;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -41,8 +42,13 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
 
   /** Reads each tile once for all scans that want it. Collective. */
   void pass(Scan... scans) {
+    pass(_ -> true, scans);
+  }
+
+  /** The same for some of the tiles. */
+  void pass(IntPredicate isWanted, Scan... scans) {
     List<List<byte[]>> byTile =
-        tiles().gather(index -> read(index, scans)).stream()
+        tiles().gather(index -> read(index, isWanted.test(index), scans)).stream()
             .map(message -> Segments.read(new ByteReader(message)))
             .toList();
     for (int i = 0; i < scans.length; i++) {
@@ -51,10 +57,10 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
     }
   }
 
-  private byte[] read(int index, Scan[] scans) {
+  private byte[] read(int index, boolean isWanted, Scan[] scans) {
     List<Scan.Reader> readers =
         Arrays.stream(scans)
-            .map(scan -> scan.open(tiles().from(index), tiles().to(index)))
+            .map(scan -> isWanted ? scan.open(tiles().from(index), tiles().to(index)) : Scan.SKIP)
             .toList();
     show(exact, index, readers.stream().filter(reader -> reader != Scan.SKIP).toList(), false);
     show(kept, index, readers.stream().filter(Scan.Reader::wantsKept).toList(), true);
@@ -65,12 +71,15 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
   private static void show(Pairs pairs, int index, List<Scan.Reader> readers, boolean isKept) {
     List<Scan.Reader> whole = readers.stream().filter(reader -> reader.only() == null).toList();
     List<Scan.Reader> sparse = readers.stream().filter(reader -> reader.only() != null).toList();
+    if (readers.isEmpty()) {
+      return;
+    }
     try (Tile tile = pairs.open(index)) {
       byte[] marks = new byte[sparse.isEmpty() ? 0 : tile.to() - tile.from()];
       List<Chosen> chosen =
           sparse.stream().map(reader -> Objects.requireNonNull(reader.only())).toList();
       chosen.forEach(some -> some.mark(tile.from(), marks));
-      while (!readers.isEmpty() && tile.next()) {
+      while (tile.next()) {
         whole.forEach(reader -> reader.chunks().read(tile, isKept));
         if (chosen.stream().anyMatch(some -> some.mayBeIn(tile))
             && tile.keepMarkedInPlace(marks) > 0) {

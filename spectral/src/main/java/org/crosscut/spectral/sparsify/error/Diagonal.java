@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.error;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -37,6 +38,11 @@ final class Diagonal implements Scan {
     Diagonal diagonal = new Diagonal(comparison);
     comparison.pass(diagonal);
     return diagonal;
+  }
+
+  /** Sums some tiles again, whose sample has changed. Collective. */
+  void renew(Comparison changed, IntPredicate tiles) {
+    changed.pass(tiles, this);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.error;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.crosscut.graph.pairs.Pairs;
 
 /** A sample's error, as far as the {@link Searches} find it, and how to repair a failure. */
 public final class Measurement {
@@ -11,15 +12,6 @@ public final class Measurement {
 
   /** Rates never rise everywhere by more than would bring the final error here, in limits. */
   private static final double FINAL_AIM = 0.92;
-
-  /** A vertex is blamed if it has this many times the mean of a witness's energy. */
-  private static final double BLAME = 20;
-
-  /** A witness is spread out if the blamed vertices have less of its energy than this. */
-  private static final double LOCAL_ENERGY = 0.3;
-
-  /** A wide search's fault is local if a probe finds this much of it. */
-  private static final double PROBED_PART = 0.97;
 
   /** Rates rise everywhere by at least this once local repairs have failed a few times. */
   private static final float STUBBORN_RAISE = 1.1f;
@@ -30,15 +22,62 @@ public final class Measurement {
   /** From this repair on all rates double, which ends with every pair kept. */
   private static final int PATIENT_REPAIRS = 10;
 
+  /** A sample that needs more has too many faults for its rates. */
+  private static final int MOST_MENDS = 5;
+
   private final int vertices;
   private final double limit;
-  private final Searches.Result found;
+  private final Searches found;
+  private final Patch patch = new Patch();
+  private int mends;
 
-  /** All ranks get the same. Collective. */
-  public Measurement(Comparison comparison, double limit, Remoteness remoteness, long seed) {
+  /** Of a sample as it is. All ranks get the same. Collective. */
+  Measurement(Comparison comparison, double limit, Remoteness remoteness, long seed) {
+    this(comparison, limit, remoteness, seed, 0);
+  }
+
+  private Measurement(
+      Comparison comparison, double limit, Remoteness remoteness, long seed, int mostMends) {
     this.vertices = comparison.tiles().vertices();
     this.limit = limit;
-    this.found = new Searches(comparison, limit, remoteness, seed).run();
+    this.found = new Searches(comparison, limit, remoteness, seed);
+    while (true) {
+      Searches.Gathered gathered = found.nearStars();
+      if (mends < mostMends && mend()) continue;
+      found.beyondStars(gathered);
+      if (mends == mostMends || !mend()) return;
+    }
+  }
+
+  /**
+   * Mends the local faults that it finds. The result is that of all searches on the {@linkplain
+   * #kept mended sample}, which takes the other's place. Collective.
+   */
+  public static Measurement mending(
+      Comparison comparison, double limit, Remoteness remoteness, long seed) {
+    return new Measurement(comparison, limit, remoteness, seed, MOST_MENDS);
+  }
+
+  private boolean mend() {
+    Optional<Patch> made = found.mend();
+    made.ifPresent(patch::add);
+    mends += made.isPresent() ? 1 : 0;
+    return made.isPresent();
+  }
+
+  /** The sample that was measured last. */
+  public Pairs kept() {
+    return found.kept();
+  }
+
+  /** How that differs from the one that was given. */
+  public Patch patch() {
+    return patch;
+  }
+
+  /** How often faults were found and mended. */
+  public int mends() {
+    return mends;
   }
 
   private Stream<Finding> findings(int side) {
@@ -59,20 +98,6 @@ public final class Measurement {
     return error() <= limit;
   }
 
-  /** A cheap repair, if every fault is slight and lies at a few edges. Call it at most once. */
-  public Optional<Mend> mend() {
-    boolean areLocal =
-        found.findings().stream()
-            .allMatch(finding -> finding.error() <= limit || isProbed(finding));
-    return areLocal ? Mend.of(found.faults(), limit) : Optional.empty();
-  }
-
-  private boolean isProbed(Finding finding) {
-    return found.faults().stream()
-        .anyMatch(fault ->
-            fault.side() == finding.side() && fault.error() >= PROBED_PART * finding.error());
-  }
-
   /**
    * The factors on the rates of the next sample: more where the witnesses are, and more everywhere
    * if one is spread out or the typical row is too noisy.
@@ -85,7 +110,7 @@ public final class Measurement {
     double excess =
         Math.min(found.typical() / TYPICAL_AIM, Math.min(error(0), error(1)) / FINAL_AIM);
     for (int side = 0; side < Comparison.SIDES; side++) {
-      if (error(side) > limit && blame(side, blamed[side]) < LOCAL_ENERGY) {
+      if (error(side) > limit && blame(side, blamed[side]) < Finding.LOCAL_ENERGY) {
         excess = Math.max(excess, error(side) / FINAL_AIM);
       }
     }
@@ -100,7 +125,7 @@ public final class Measurement {
     failed
         .witness()
         .forEach((v, part) -> {
-          if (part > BLAME / vertices) {
+          if (part > Finding.blameFrom(vertices)) {
             blamed.set(v);
             energy[0] += part;
           }

@@ -1,136 +1,161 @@
 package org.crosscut.spectral.sparsify.error;
 
-import java.util.ArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.Tile;
 
 /**
- * A repair that moves the weights of a few kept edges by whole steps, against the faults that they
- * carry. Among tens of millions of accounts, chance now and then takes one neighbourhood a little
- * past the limit. A new fit would change weights all over the sample, which has left by then. See
- * journal/upload-under-the-sampler.md.
- *
- * <p>Only edges between own accounts move, since all ranks of the hub know where those stand.
+ * A repair that costs only as much as its faults. Among tens of millions of accounts, chance now
+ * and then takes one neighbourhood past the limit. The pairs that carry most of such a fault are
+ * moved towards their true weights: a kept one by whole steps, and a dropped one by adding it. No
+ * pair passes its true weight, so none errs more than it did. See journal/local-repairs.md.
  */
-public final class Mend {
-  // Errors, in limits: the most that is mended, what a move aims at, and what ends the mending.
-  private static final double WORST = 1.13;
-  private static final double AIM = 0.94;
+final class Mend {
+  // Errors, in limits: what a move aims at, and what ends the mending.
+  private static final double AIM = 0.88;
   private static final double ENOUGH = 0.98;
 
   /** The next fault in a region shows only once the worst is mended, and one may need two moves. */
-  private static final int MOST_MOVES = 8;
+  private static final int MOST_MOVES = 64;
 
-  private static final int MOST_EDGES_A_MOVE = 64;
+  /** The pairs of the rows that one move looks at. */
+  private static final int MOST_ENTRIES = 1 << 17;
 
-  /** An edge with less of a witness's energy is not worth moving. */
-  private static final double LEAST_ENERGY = 1e-3;
-
-  /** A step may change the degree of an end by this much, in limits. */
-  private static final double MOST_DEGREE_CHANGE = 0.25;
+  /** A vertex with less of a witness's energy is not worth reading. */
+  private static final double LEAST_ENERGY = 2e-3;
 
   /** Where a probe has found an error beyond the limit, and from which start. */
   record Fault(Region region, int side, double error, IntToDoubleFunction start) {}
 
-  /** A kept pair of a region, its next weight, and what that takes from a witness's error. */
-  private record Move(int pair, float weight, double gain) {}
+  /** A pair's next weight, and the square of the witness's drop along it. */
+  private record Step(long pair, float exact, float from, float to, double strain) {
+    /** What it takes from the witness's error. */
+    double gain() {
+      return Math.abs(to - from) * strain;
+    }
+  }
 
-  /** By an edge's lower end above its other one. */
-  private final SortedMap<Long, Float> weights = new TreeMap<>();
-
+  private final Comparison comparison;
+  private final Diagonal diagonal;
   private final double limit;
+  private final Patch patch = new Patch();
+  private final List<IntArrayList> peaks = List.of(new IntArrayList(), new IntArrayList());
 
-  private Mend(double limit) {
+  private Mend(Comparison comparison, Diagonal diagonal, double limit) {
+    this.comparison = comparison;
+    this.diagonal = diagonal;
     this.limit = limit;
   }
 
-  /** Changes the regions' weights. All ranks get the same. */
-  static Optional<Mend> of(List<Fault> faults, double limit) {
-    Mend mend = new Mend(limit);
-    return faults.stream().allMatch(mend::removes) ? Optional.of(mend) : Optional.empty();
+  /** Empty if a fault is spread out. Changes the regions' weights. Collective. */
+  static Optional<Mend> of(
+      List<Fault> faults, Comparison comparison, Diagonal diagonal, double limit) {
+    Mend mend = new Mend(comparison, diagonal, limit);
+    for (int i = 0; i < faults.size(); i++) {
+      Fault fault = faults.get(i);
+      if (i > 0 && fault.region != faults.get(i - 1).region) {
+        fault.region.change(mend.patch.amounts());
+      }
+      if (!mend.removes(fault)) {
+        return Optional.empty();
+      }
+    }
+    return mend.patch.size() > 0 ? Optional.of(mend) : Optional.empty();
+  }
+
+  Patch patch() {
+    return patch;
+  }
+
+  /** The vertex with most of each witness that was mended on one side. */
+  int[] peaks(int side) {
+    return peaks.get(side).toIntArray();
   }
 
   private boolean removes(Fault fault) {
     for (int moves = 0; ; moves++) {
       Probe probe = Probe.after(fault.region, fault.side, fault.start, Searches.PROBE_STEPS);
-      double error = probe.error();
-      if (error <= ENOUGH * limit || moves == MOST_MOVES || !(error <= WORST * limit)) {
-        return error <= limit;
+      boolean goesOn = probe.error() > ENOUGH * limit && moves < MOST_MOVES;
+      Patch move = goesOn ? move(fault, probe) : new Patch();
+      if (move.size() == 0) {
+        return probe.error() <= limit;
       }
-      double excess = error - AIM * limit;
-      for (Move move : bestMoves(fault, probe.vector())) {
-        if (excess <= 0) break;
-        excess -= move.gain;
-        Region.Form kept = fault.region.kept();
-        int[] vertices = fault.region.vertices();
-        kept.setWeight(move.pair, move.weight);
-        weights.put(
-            key(vertices[kept.low(move.pair)], vertices[kept.high(move.pair)]), move.weight);
-      }
+      fault.region.change(move.amounts());
+      patch.add(move);
     }
   }
 
-  private List<Move> bestMoves(Fault fault, float[] witness) {
-    Region.Form kept = fault.region.kept();
-    float[] degree = fault.region.exact().diagonal();
-    List<Move> moves = new ArrayList<>();
-    for (int pair = 0; pair < kept.count(); pair++) {
-      int low = kept.low(pair);
-      int high = kept.high(pair);
-      double drop = witness[low] - witness[high];
-      if (kept.weight(pair) * drop * drop >= LEAST_ENERGY && fault.region.isOwn(high)) {
-        int step = WeightCode.step(kept.weight(pair)) - Comparison.sign(fault.side);
-        float weight =
-            WeightCode.weight(Math.clamp(step, WeightCode.MIN_STEP, WeightCode.MAX_STEP));
-        double change = Math.abs(weight - kept.weight(pair));
-        if (change <= MOST_DEGREE_CHANGE * limit * Math.min(degree[low], degree[high])) {
-          moves.add(new Move(pair, weight, change * drop * drop));
-        }
+  /** Takes the steps that gain most, until the witness errs by no more than the aim. */
+  private Patch move(Fault fault, Probe probe) {
+    Excerpt rows = Excerpt.of(comparison, carriers(fault, probe.vector()));
+    Queue<Step> steps = new PriorityQueue<>(Comparator.comparingDouble(step -> -step.gain()));
+    for (Long2DoubleMap.Entry entry : rows.exact().long2DoubleEntrySet()) {
+      long pair = entry.getLongKey();
+      double drop =
+          fault.region.valueAt(probe.vector(), Patch.low(pair))
+              - fault.region.valueAt(probe.vector(), Patch.high(pair));
+      float weight = patch.weight(pair, rows.kept(pair));
+      next(pair, (float) entry.getDoubleValue(), weight, drop * drop, fault.side)
+          .ifPresent(steps::add);
+    }
+    Patch move = new Patch();
+    double error = probe.error();
+    while (error > AIM * limit && !steps.isEmpty()) {
+      Step step = steps.remove();
+      error -= step.gain();
+      move.set(step.pair, step.from, step.to);
+      next(step.pair, step.exact, step.to, step.strain, fault.side).ifPresent(steps::add);
+    }
+    return error <= ENOUGH * limit ? move : new Patch();
+  }
+
+  /** Empty unless the pair errs to this side by more than its rounding. */
+  private static Optional<Step> next(
+      long pair, float exact, float weight, double strain, int side) {
+    int sign = Comparison.sign(side);
+    int truth = WeightCode.step(exact);
+    boolean errs = weight == 0 ? sign < 0 : sign * (WeightCode.step(weight) - truth) > 0;
+    if (!errs || !(strain > 0)) {
+      return Optional.empty();
+    }
+    float to = WeightCode.weight(weight == 0 ? truth : WeightCode.step(weight) - sign);
+    return Optional.of(new Step(pair, exact, weight, Pairs.round(to), strain));
+  }
+
+  /** The vertices that have most of a witness's energy, ascending. None if it is spread out. */
+  private int[] carriers(Fault fault, float[] witness) {
+    int[] vertices = fault.region.vertices();
+    double[] energy = fault.region.exact().energy(witness);
+    double least = Math.max(LEAST_ENERGY, Finding.blameFrom(comparison.tiles().vertices()));
+    List<Integer> places =
+        IntStream.range(0, vertices.length)
+            .filter(place -> energy[place] > least)
+            .boxed()
+            .sorted(Comparator.comparingDouble(place -> -energy[place]))
+            .toList();
+    IntArrayList carriers = new IntArrayList();
+    double carried = 0;
+    int room = MOST_ENTRIES;
+    for (int place : places) {
+      int pairs = diagonal.pairs(vertices[place]);
+      if (pairs <= room) {
+        room -= pairs;
+        carried += energy[place];
+        carriers.add(vertices[place]);
       }
     }
-    moves.sort(Comparator.comparingDouble(move -> -move.gain));
-    return moves.subList(0, Math.min(moves.size(), MOST_EDGES_A_MOVE));
-  }
-
-  private static long key(int u, int v) {
-    return (long) Math.min(u, v) << Integer.SIZE | Math.max(u, v);
-  }
-
-  /** With their new weights, in the order of their ends. */
-  public EdgeList edges() {
-    EdgeList edges = new EdgeList();
-    weights.forEach(
-        (key, weight) -> edges.add((int) (key >>> Integer.SIZE), key.intValue(), weight));
-    return edges;
-  }
-
-  /** The mended sample, which takes the other's place. Collective. */
-  public Pairs applyTo(Pairs kept) {
-    EdgeList edges = edges();
-    BitSet touched = new BitSet();
-    for (int i = 0; i < edges.size(); i++) {
-      touched.set(edges.from()[i]);
-      touched.set(edges.to()[i]);
+    if (carried < Finding.LOCAL_ENERGY) {
+      return Scan.NOTHING;
     }
-    return kept.replace((index, out) -> {
-      try (Tile tile = kept.open(index)) {
-        while (tile.next()) {
-          for (int i = 0; i < tile.size(); i++) {
-            if (!touched.get(tile.near[i])) continue;
-            tile.weight[i] = weights.getOrDefault(key(tile.near[i], tile.far[i]), tile.weight[i]);
-          }
-          out.add(tile.kind(), tile.size(), tile.near, tile.far, tile.weight);
-        }
-      }
-    });
+    peaks.get(fault.side).add(carriers.getInt(0));
+    return carriers.intStream().sorted().toArray();
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -29,26 +30,6 @@ final class Region implements Scan {
    * @param ground with the pairs that leave the region
    */
   record Form(int[] pairs, float[] ground) {
-    int count() {
-      return pairs.length / FIELDS;
-    }
-
-    int low(int pair) {
-      return pairs[FIELDS * pair];
-    }
-
-    int high(int pair) {
-      return pairs[FIELDS * pair + 1];
-    }
-
-    float weight(int pair) {
-      return Float.intBitsToFloat(pairs[FIELDS * pair + 2]);
-    }
-
-    void setWeight(int pair, float weight) {
-      pairs[FIELDS * pair + 2] = Float.floatToRawIntBits(weight);
-    }
-
     /** Differences come first, so that a heavy pair whose ends agree does not drown the others. */
     void multiply(float[] x, float[] into) {
       Hoist.arrays(x, into, pairs, ground);
@@ -105,8 +86,28 @@ final class Region implements Scan {
     return members.vertices();
   }
 
-  boolean isOwn(int place) {
-    return vertices()[place] < comparison.tiles().own();
+  /** A vector's value at any vertex of the share. */
+  float valueAt(float[] x, int v) {
+    return members.oneIfHas(v) == 0 ? 0 : x[members.place(v)];
+  }
+
+  /** Adds these amounts, of either sign, to the weights of some of the sample's pairs. */
+  void change(EdgeList amounts) {
+    IntArrayList pairs = new IntArrayList(kept().pairs);
+    float[] ground = kept().ground;
+    for (int i = 0; i < amounts.size(); i++) {
+      int u = amounts.from()[i];
+      int v = amounts.to()[i];
+      int inside = members.oneIfHas(u) + members.oneIfHas(v);
+      if (inside == 2) {
+        pairs.add(members.place(u));
+        pairs.add(members.place(v));
+        pairs.add(Float.floatToRawIntBits(amounts.weight()[i]));
+      } else if (inside == 1) {
+        ground[members.place(members.oneIfHas(u) > 0 ? u : v)] += amounts.weight()[i];
+      }
+    }
+    forms.set(1, new Form(pairs.toIntArray(), ground));
   }
 
   Form exact() {

@@ -1,8 +1,14 @@
 package org.crosscut.spectral.sparsify.error;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Pairs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The searches of one {@link Measurement}, and the passes that they share.
@@ -12,6 +18,9 @@ import org.crosscut.base.Parallel;
  * set shows in the {@link KeptCuts}. Where others are likely, a {@link WideSearch} finds the
  * region. Those of small {@link Communities} are probed for apart, as a long search finds them
  * late.
+ *
+ * <p>The search {@linkplain #nearStars near the stars} comes first. It is cheap and finds nearly
+ * all faults, so the others mostly run once, on the mended sample.
  */
 final class Searches {
   /** Enough to lift a fault of any shape out of the noise of a million vertices. */
@@ -22,24 +31,30 @@ final class Searches {
   /** Where the typical row errs by more, in limits, many rows together may pass the limit. */
   private static final double NOISY_ERROR = 0.24;
 
-  private final Comparison comparison;
+  /** A wide search's fault is local if a probe finds this much of it. */
+  private static final double PROBED_PART = 0.97;
+
   private final float limit;
   private final Remoteness remoteness;
-  private final long seed;
   private final Diagonal diagonal;
-  private final KeptCuts cuts;
+  private final Stars stars;
+
+  /** By side, where faults were mended. Their stars no longer show what may be left around them. */
+  private final int[][] mended = {Scan.NOTHING, Scan.NOTHING};
+
+  private Comparison comparison;
+  private long seed;
+  private double typical;
+
+  /** The vertices of each region of small communities. No mend changes the choice. */
+  private @Nullable List<int[]> remote;
+
+  // Of the present sample.
   private final List<Finding> findings = new ArrayList<>();
   private final List<Mend.Fault> faults = new ArrayList<>();
 
-  /**
-   * @param typical that of {@link Noise}
-   * @param findings earlier ones are blamed first
-   * @param faults one for each finding beyond the limit that a probe made
-   */
-  record Result(double typical, List<Finding> findings, List<Mend.Fault> faults) {}
-
-  /** What the stars leave. The ripples have made their first hop. */
-  private record Survey(int[][] suspects, Ripples ripples, double typical, char[] noise) {}
+  /** What the passes of the first search have gathered for the others. */
+  record Gathered(KeptCuts cuts, List<int[]> remote, Region firstRemote) {}
 
   /** Collective. */
   Searches(Comparison comparison, double limit, Remoteness remoteness, long seed) {
@@ -48,58 +63,84 @@ final class Searches {
     this.remoteness = remoteness;
     this.seed = seed;
     this.diagonal = Diagonal.of(comparison);
-    this.cuts = new KeptCuts(comparison, remoteness.slow().weakSets());
+    this.stars = Stars.of(comparison, diagonal, this.limit);
+  }
+
+  Pairs kept() {
+    return comparison.kept();
+  }
+
+  /** That of {@link Noise}. */
+  double typical() {
+    return typical;
+  }
+
+  /** Of the searches since the last mend. Earlier ones are blamed first. */
+  List<Finding> findings() {
+    return findings;
   }
 
   /** Collective. */
-  Result run() {
-    Survey survey = survey();
-    Communities communities =
-        new Communities(comparison.tiles(), diagonal, remoteness, survey.noise);
-    Leads leads =
-        survey.typical <= NOISY_ERROR * limit && remoteness.isLargeAndPlain()
-            ? ripple(survey.ripples, communities)
-            : searchEverywhere(survey.suspects, communities);
-    List<Region> bySide = Parallel.map(Comparison.SIDES, leads::region);
-    List<int[]> remote = communities.regions();
+  Gathered nearStars() {
+    KeptCuts cuts = new KeptCuts(comparison, remoteness.slow().weakSets());
+    Ripples ripples = new Ripples(comparison, diagonal, suspects(), limit);
+    if (remote == null) {
+      Noise noise = new Noise(comparison.tiles(), diagonal, stars, limit);
+      comparison.pass(ripples, cuts.ghosts(), noise);
+      typical = noise.typical();
+      Communities communities =
+          new Communities(comparison.tiles(), diagonal, remoteness, noise.around());
+      comparison.pass(ripples, cuts, communities);
+      comparison.pass(ripples, communities);
+      remote = communities.regions();
+    } else {
+      comparison.pass(ripples, cuts.ghosts());
+      comparison.pass(ripples, cuts);
+      comparison.pass(ripples);
+    }
+    List<Region> bySide = Parallel.map(Comparison.SIDES, ripples::region);
+    Region firstRemote =
+        new Region(comparison, remote.isEmpty() ? Scan.NOTHING : remote.getFirst());
+    comparison.pass(bySide.getFirst(), bySide.getLast(), firstRemote);
+    probe(bySide, ripples);
+    return new Gathered(cuts, remote, firstRemote);
+  }
 
-    Region region = new Region(comparison, remote.isEmpty() ? Scan.NOTHING : remote.getFirst());
-    comparison.pass(bySide.getFirst(), bySide.getLast(), region);
-    probe(bySide, leads);
+  private int[][] suspects() {
+    int[][] suspects = stars.suspects();
+    Arrays.setAll(
+        suspects,
+        side ->
+            Arrays.stream(Scan.joined(List.of(suspects[side], mended[side]))).distinct().toArray());
+    return suspects;
+  }
+
+  /** The searches for faults that no star shows. Collective. */
+  void beyondStars(Gathered gathered) {
+    if (!(typical <= NOISY_ERROR * limit && remoteness.isLargeAndPlain())) {
+      searchEverywhere();
+    }
+    KeptCuts cuts = gathered.cuts;
     findings.addAll(List.of(cuts.finding(0, limit), cuts.finding(1, limit)));
     Start start = Start.atRemote(diagonal, comparison.tiles().own(), remoteness, cuts, limit, seed);
-    for (int i = 0; i < remote.size(); i++) {
+    for (int i = 0; i < gathered.remote.size(); i++) {
+      Region region =
+          i == 0 ? gathered.firstRemote : new Region(comparison, gathered.remote.get(i));
       if (i > 0) {
-        region = new Region(comparison, remote.get(i));
         comparison.pass(region);
       }
       probe(List.of(region, region), start);
     }
-    return new Result(survey.typical, findings, faults);
   }
 
-  private Survey survey() {
-    Stars stars = Stars.of(comparison, diagonal, limit);
-    Noise noise = new Noise(comparison.tiles(), diagonal, stars, limit);
-    Ripples ripples = new Ripples(comparison, diagonal, stars.suspects(), limit);
-    comparison.pass(noise, cuts.ghosts(), ripples);
-    return new Survey(stars.suspects(), ripples, noise.typical(), noise.around());
-  }
-
-  private Leads ripple(Ripples ripples, Communities communities) {
-    comparison.pass(ripples, communities, cuts);
-    comparison.pass(ripples, communities);
-    return ripples;
-  }
-
-  private Leads searchEverywhere(int[][] suspects, Communities communities) {
-    comparison.pass(communities, cuts);
-    comparison.pass(communities);
+  private void searchEverywhere() {
     WideSearch wide =
-        new WideSearch(comparison, diagonal, limit, Start.atSuspects(diagonal, suspects, seed));
+        new WideSearch(comparison, diagonal, limit, Start.atSuspects(diagonal, suspects(), seed));
     wide.run(WIDE_STEPS);
-    findings.addAll(List.of(wide.finding(0), wide.finding(1)));
-    return wide;
+    findings.addAll(0, List.of(wide.finding(0), wide.finding(1)));
+    List<Region> bySide = Parallel.map(Comparison.SIDES, wide::region);
+    comparison.pass(bySide.getFirst(), bySide.getLast());
+    probe(bySide, wide);
   }
 
   private void probe(List<Region> bySide, Start start) {
@@ -115,5 +156,37 @@ final class Searches {
             new Mend.Fault(bySide.get(side), side, finding.error(), v -> start.value(side, v)));
       }
     }
+  }
+
+  /**
+   * Mends the faults that were found, if there are some and all are local. The searches must then
+   * begin again, and do so from new noise. Only the tiles that changed are scored again.
+   * Collective.
+   */
+  Optional<Patch> mend() {
+    boolean areProbed =
+        findings.stream().allMatch(finding -> finding.error() <= limit || isProbed(finding));
+    Optional<Mend> mend =
+        areProbed ? Mend.of(faults, comparison, diagonal, limit) : Optional.empty();
+    faults.clear();
+    mend.ifPresent(this::apply);
+    return mend.map(Mend::patch);
+  }
+
+  private boolean isProbed(Finding finding) {
+    return faults.stream()
+        .anyMatch(fault ->
+            fault.side() == finding.side() && fault.error() >= PROBED_PART * finding.error());
+  }
+
+  private void apply(Mend mend) {
+    Pairs kept = mend.patch().applyTo(comparison.kept());
+    comparison = new Comparison(comparison.exact(), kept, comparison.ground());
+    BitSet touched = mend.patch().touched(comparison.tiles());
+    diagonal.renew(comparison, touched::get);
+    stars.renew(comparison, touched::get);
+    Arrays.setAll(mended, side -> Scan.joined(List.of(mended[side], mend.peaks(side))));
+    findings.clear();
+    seed = Hashing.mix(seed, 1);
   }
 }

@@ -62,11 +62,18 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
   }
 
   Measurement measure(Comparison comparison) {
+    return new Measurement(comparison, LIMIT, remoteness(comparison), 1);
+  }
+
+  Measurement mend(Comparison comparison) {
+    return Measurement.mending(comparison, LIMIT, remoteness(comparison), 2);
+  }
+
+  private Remoteness remoteness(Comparison comparison) {
     char[] local = Shares.local(vertices, exact);
     SlowResistances slow =
         SlowResistances.estimate(comparison.exact(), Degrees.of(comparison.exact()), local, 1);
-    return new Measurement(
-        comparison, LIMIT, Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1)), 1);
+    return Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1));
   }
 
   /** The vertices whose rates a first repair raises. */
@@ -77,14 +84,14 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
 
   /** The larger error that a long probe of the whole share finds. */
   double probe(IntToDoubleFunction start, int steps) {
-    return compare(
-        Team.SOLO,
-        comparison -> {
-          Region all = new Region(comparison, IntStream.range(0, vertices).toArray());
-          comparison.pass(all);
-          return Math.max(
-              Probe.search(all, 0, start, steps).error(),
-              Probe.search(all, 1, start, steps).error());
-        });
+    return compare(Team.SOLO, comparison -> probe(comparison, start, steps));
+  }
+
+  static double probe(Comparison comparison, IntToDoubleFunction start, int steps) {
+    Region all =
+        new Region(comparison, IntStream.range(0, comparison.tiles().vertices()).toArray());
+    comparison.pass(all);
+    return Math.max(
+        Probe.search(all, 0, start, steps).error(), Probe.search(all, 1, start, steps).error());
   }
 }

@@ -1,4 +1,4 @@
-package org.crosscut.spectral.sparsify.draw;
+package org.crosscut.spectral.sparsify.rows;
 
 import java.util.List;
 import org.crosscut.graph.pairs.Pairs;
@@ -8,10 +8,10 @@ import org.crosscut.graph.pairs.Tile;
  * Reads one tile of several files that share no pair, as if they were one. It copies runs, and so
  * is fastest if one file has most entries.
  */
-final class Union implements AutoCloseable {
-  final int[] near = new int[Tile.CHUNK];
-  final int[] far = new int[Tile.CHUNK];
-  final float[] weight = new float[Tile.CHUNK];
+public final class Union implements AutoCloseable {
+  public final int[] near = new int[Tile.CHUNK];
+  public final int[] far = new int[Tile.CHUNK];
+  public final float[] weight = new float[Tile.CHUNK];
 
   private final Tile[] tiles;
 
@@ -25,7 +25,7 @@ final class Union implements AutoCloseable {
   /** The first entry of the chunk that is not before the last one asked for. */
   private int asked;
 
-  Union(List<Pairs> files, int tile) {
+  public Union(List<Pairs> files, int tile) {
     this.tiles = new Tile[files.size()];
     this.place = new int[tiles.length];
     this.head = new long[tiles.length];
@@ -35,16 +35,16 @@ final class Union implements AutoCloseable {
     }
   }
 
-  int kind() {
+  public int kind() {
     return kind;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
   /** Fills the arrays with the next entries of one kind and strip, if there are any. */
-  boolean next() {
+  public boolean next() {
     size = 0;
     while (size < Tile.CHUNK) {
       int first = -1;
@@ -92,7 +92,7 @@ final class Union implements AutoCloseable {
   }
 
   /** Reads on as far as an entry. They must be asked for in the order in which a tile has them. */
-  boolean has(int itsNear, int itsFar) {
+  public boolean has(int itsNear, int itsFar) {
     long wanted = Tile.order(itsNear, itsFar);
     do {
       for (; asked < size; asked++) {
