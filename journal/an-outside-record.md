@@ -35,7 +35,7 @@ After the last fixes to the log, seed 506 ran with one hub: 25 faults, 176,441 t
 ## What went wrong
 
 - Seed 501 first showed 269 reads without a stale mark. The checker took a second voter's restart for an outage, but the bank saved 102 batches meanwhile, as it
-  [now may](second-restart-stops-the-site.md). It also blamed a killed voter for not refusing a round. With both rules corrected, the same record holds.
+  [now may](bugs/second-restart-stops-the-site.md). It also blamed a killed voter for not refusing a round. With both rules corrected, the same record holds.
 - In seed 505 the second client published rounds faster than the recorder exported them, and a site keeps only seven. The recorder waited for those that were gone, and was
   stopped. So 14 clusterings were not rebuilt, and the last check of recovery is missing. Every clustering that was read is one that a hub listed as published.
 - `promote` and `declare` printed the JVM's warning about the Vector API, which the launcher gave to every command that it did not list. It now lists those that compute.

@@ -22,10 +22,10 @@ These were settled by argument. Only the last was built.
 - **An only voter listens for 0.4 s before it starts.** With an empty disk and its first settings it would otherwise found a new log beside the voters that were added to it.
 - **A newcomer is sent only what a majority of the old voters has.** A site can restart without hearing it, and would then turn its longer log away as another history.
 - **A silent learner, or leaver, costs a restart 11 s.** It may think that it votes, and hold a vote that the starting voter has forgotten.
-- **Any change ends all [bonds](second-restart-stops-the-site.md).** Among four, a voter can be admitted without hearing its partner. Three [bind again beside a learner](restart-while-replacing-a-voter.md).
+- **Any change ends all [bonds](bugs/second-restart-stops-the-site.md).** Among four, a voter can be admitted without hearing its partner. Three [bind again beside a learner](bugs/restart-while-replacing-a-voter.md).
 - **A leader never removes itself.** It hands over, and the leaver is not sent the last entry, which would give it the best log and no right to stand.
 
-**What stays impossible.** If all voters of an earlier set come back with that time's disks, settings and keys, and nobody calls them, they are a copy of the old site, until [another site tells them](former-voters-act-as-the-site.md).
+**What stays impossible.** If all voters of an earlier set come back with that time's disks, settings and keys, and nobody calls them, they are a copy of the old site, until [another site tells them](bugs/former-voters-act-as-the-site.md).
 
 ## Around the log
 

@@ -42,4 +42,4 @@ ten simulated days with restarts and overlapping entries, no age is overstated a
 - An order to overrule was valid if `now - modified` was under ten minutes. That is also true of a clock set back, and of a missing
   file in 1970. Both are closed.
 
-Since then a date has stopped hiding anything unless it is checked: see [wrong-clocks-and-windows.md](wrong-clocks-and-windows.md).
+Since then a date has stopped hiding anything unless it is checked: see [wrong-clocks-and-windows.md](bugs/wrong-clocks-and-windows.md).

@@ -3,7 +3,7 @@
 ## The problem
 
 Three sets of rules had tried to tell from a row's content whether it was already saved: [landmarks](loads-and-misreads.md), [digests of rows](excerpts.md), and
-[marks of dates and references](each-transfer-counts-once.md). Each closed the cases that were known and left new ones. By 0.4 they were about 5,000 lines, and 18 small ordinary inputs still gave a wrong graph, all but one in silence.
+[marks of dates and references](bugs/each-transfer-counts-once.md). Each closed the cases that were known and left new ones. By 0.4 they were about 5,000 lines, and 18 small ordinary inputs still gave a wrong graph, all but one in silence.
 
 The cause is that a repeat and a second payment can have the same bytes. And the comparison ran in `ingest`, so a feed had none: a consumer that restarted and batched anew saved 150 rows for 50, though every row had an id.
 

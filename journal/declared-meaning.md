@@ -51,3 +51,15 @@ The same rows with ids and dates loaded with a client heap of 256 MB, in 69 s. H
 ## What no program can tell
 
 A month of standing orders that is the last month's and one more looks like an undated export that has grown, and only the one row is added. The reply says how many were already saved. A date or an id settles it.
+
+## Five more guesses
+
+Each gave a wrong graph with exit code 0, and is now a refusal that names its declaration.
+
+| Input | Rule | What was weighed |
+|---|---|---|
+| `0000000000` for "no other account" | A placeholder, unless the file has an account of the same width below 1,000 | Refusing all zeros was the first plan. But test graphs, and recorded clients, number their accounts from `00000000`. A batch is too small to show its numbering, so there zeros are left out only if the source skips placeholders. |
+| `send` and `receive` | More words for directions | Any list of words has an end. |
+| `pending` under the heading `Info` | A column of at most 16 values that has a word for unpaid and one for paid, or only the former under a heading that is no text's | Headings such as `kyc_check` are passed over, or sound feeds would be refused. |
+| A cooperative bank's BIC | Exact, unless `*` is declared | A list of such groups was never going to be whole. It now only lets a declared bank code outweigh a group's head. |
+| A return to a virtual IBAN | Needs its payment, unless the parties' banks tell | One whose parties kept their roles was read rightly before, by luck, and is refused too. |

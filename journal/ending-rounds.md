@@ -16,7 +16,7 @@ It cannot stall, since either every queue fits or the round ends. An ordinary ro
 The number of vertices travels with the count of bytes, so it outlives the leader that learned it.
 
 The simulation now holds every round to the bound, by its own record. It failed in 6 of 30,000 schedules while the model let the hub merge before the row counts had come, which the real hub
-cannot. That left a gap, [since closed](bytes-lost-with-both-ends.md#the-bound-was-that-of-all-known-accounts): until the banks had counted, the bound was the generous one.
+cannot. That left a gap, [since closed](bugs/bytes-lost-with-both-ends.md#the-bound-was-that-of-all-known-accounts): until the banks had counted, the bound was the generous one.
 
 After the commit nothing can be refused, and I had thought that elections then could only be given room. But the hub need not answer. A new leader with no room left admits no bank,
 waits 9 s, by when every bank serves the clustering or has marked its reads stale, and ends the round.

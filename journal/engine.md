@@ -3,7 +3,7 @@
 ## The problem
 
 Ranks ran in the JVM that holds a site's log. A round's collections paused its clients: at full size, 29% of ten-second spans had an acknowledgment p99 over 25 ms.
-And a full heap ends a JVM, so [a class loader](a-round-kills-voters.md) rewrote every array allocation to ask first. That knew G1's regions, turned class sharing off, and could not see inside libraries.
+And a full heap ends a JVM, so [a class loader](bugs/a-round-kills-voters.md) rewrote every array allocation to ask first. That knew G1's regions, turned class sharing off, and could not see inside libraries.
 That page had rejected a second process because memory would have to be split beforehand. Since account ids [went to disk](bins.md), a voter's heap is small, and there is nothing to split.
 
 ## Options

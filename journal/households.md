@@ -31,5 +31,5 @@ totals are now in the same checksums, under the account's number in the ledger, 
 
 ## What is left
 
-- Households beyond 32 groups a place, and a bystander with much outside money, took rings off the list until [each member was screened](bystander-takes-a-ring-off-the-list.md).
+- Households beyond 32 groups a place, and a bystander with much outside money, took rings off the list until [each member was screened](bugs/bystander-takes-a-ring-off-the-list.md).
 - A family business, or a household that deals only with members, still looks like a ring.

@@ -1,7 +1,7 @@
 # Probes, the image and Kubernetes
 
 `/readyz` is the node's own `ready`, and not `status --check`: a cut link must not take a bank's voters from its clients. `/livez` says only that the node answers. No restart mends
-a lost quorum, and two restarts within moments [can stop a site](second-restart-stops-the-site.md).
+a lost quorum, and two restarts within moments [can stop a site](bugs/second-restart-stops-the-site.md).
 
 The manifest has no shared Service for clients, because a certificate names only its own voter.
 

@@ -40,7 +40,7 @@ foreign payer's id is dropped before it reaches the log.
 |---|---|---|---|---|
 | Size tiers of eight alone | 0.65 s | 7.63 MB | 34.47 MB | 4.5 |
 | Also merge all when the rest pass 10% of the largest | 2.42 s | 6.87 MB | 8.75 MB | 1.27 |
-| The same, only if a sample of shards shows 10% repeats (kept, [now at 2%](repeats-pass-the-bound-on-disk.md)) | 0.83 s | 7.63 MB | 8.24 MB | 1.08 |
+| The same, only if a sample of shards shows 10% repeats (kept, [now at 2%](bugs/repeats-pass-the-bound-on-disk.md)) | 0.83 s | 7.63 MB | 8.24 MB | 1.08 |
 
 Tiers alone miss the bound of 1.3. The size ratio alone rewrites everything again and again in a bulk
 load that has few repeats to gain. Sampling a few shards tells the two cases apart for 0.2 s. Part of

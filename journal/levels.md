@@ -74,3 +74,10 @@ It took 168 and 254 s on four busy cores, so only `-Dnights=true` runs it. Its f
 - Nothing checks that a change of format was given a level. Once 0.5 is released, the two-build run should be repeated against its archive for each release.
 - Halfway through its upgrade a hub has three of five voters for a team, which may be too little for a full-size round.
 - No message on a link has a second form yet, so the round's level gates nothing but refusals.
+
+## Dropping the writers of levels 1 and 2
+
+Release 0.7 offers levels 3 and 4. That took about 25 conditions on the level out of the source, with `LevelCheck` and the hub's list of watched flows, whose place in the messages stays, empty.
+The ledger's tests still need old entries to read, so they now make them themselves. Recorded logs alone would have lost the model tests that rise in the middle of a random history.
+
+Two things broke. A backup of 0.5 was held at its own level, at which this build serves nothing, so it is now held at the oldest on offer. And a round that 0.4 had left running was refused for its level, which hid the step for its groups.

@@ -62,7 +62,7 @@ and until that entry a batch that may name non-members gets 503. Asking whether 
 ## Evidence
 
 `MembersTest` adds random admissions, departures and second thoughts to the round's simulation, in two thirds of the seeds with two hubs, takeovers and emptied hubs. Each log's first sight of a change is checked against the words that were given.
-It showed that an emptied hub finds nobody once all the banks that it lists have left. That was [fixed later](every-founder-leaves.md).
+It showed that an emptied hub finds nobody once all the banks that it lists have left. That was [fixed later](bugs/every-founder-leaves.md).
 
 `ChangingMembersTest` runs the runbook's own lines on five separate sites, and on a local cluster checks exact counts and vertices after a newcomer's history is loaded twice, and after a departure.
 
@@ -75,7 +75,7 @@ When the first hub took over again, its newest clustering was one that no member
 
 ## What is left
 
-- Nobody counts the refused handshakes of a bank that is no member, about 2 KB a second. One that was removed while cut off calls until [the hub tells it](two-lost-banks.md).
-- Two banks that are both gone for good leave only with [the hub operator's word](two-lost-banks.md).
+- Nobody counts the refused handshakes of a bank that is no member, about 2 KB a second. One that was removed while cut off calls until [the hub tells it](bugs/two-lost-banks.md).
+- Two banks that are both gone for good leave only with [the hub operator's word](bugs/two-lost-banks.md).
 - In the fault test a guest pays the others, and nobody pays it. Its own nodes are struck only by a cut.
 - A file with no ids that extends a day which had rows with a leaver no longer has all of that day's rows, so it is refused until `--resume`.

@@ -14,7 +14,7 @@ as a round's control does. Ratis's threads, timers and files cannot be passed in
 The first was settled by argument, and not built.
 
 **I expected less code, and it is more.** The package grew from 5,635 lines to 7,205, of which 3,260 are the core. About 350 of the new lines are two new features,
-[bonds](second-restart-stops-the-site.md) and the hand-over. In exchange 20 MB of jars are gone, and so is the reflection.
+[bonds](bugs/second-restart-stops-the-site.md) and the hand-over. In exchange 20 MB of jars are gone, and so is the reflection.
 
 ## The design
 

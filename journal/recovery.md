@@ -39,7 +39,7 @@ the second, going on loses acknowledged transfers. Only C knows.
 So B needs a witness outside its disk. A counter in memory that outlives the process, such as a file in `/run`, would do
 for a restart without a reboot. It would not help after a power cut, and it fails silently where a container's snapshot
 includes it. Five voters remove the wait with no such assumption. What did change is the cost: the waiting voter now
-passes reads to the one that is left. Later it turned out that the witness can be A, [if C died first](second-restart-stops-the-site.md#bonds).
+passes reads to the one that is left. Later it turned out that the witness can be A, [if C died first](bugs/second-restart-stops-the-site.md#bonds).
 
 ## Things that I nearly got wrong
 

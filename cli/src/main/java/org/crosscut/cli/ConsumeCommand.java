@@ -161,6 +161,7 @@ final class ConsumeCommand extends FolderAction {
             "%s has no token for a bank %s, only for %s."
                 .formatted(folder, bank, String.join(", ", cluster.ownBanks())));
       }
+      cluster.site(bank).keepReceipts(terminal);
       cluster.site(bank).findLeader();
       try (TopicFeed feed = new TopicFeed(cluster.site(bank), settings, terminal);
           MetricsServer _ = metrics == null ? null : new MetricsServer(feed, address(metrics))) {

@@ -70,6 +70,7 @@ final class IngestCommand extends FolderAction {
       throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
     }
     try (ClusterClient cluster = client().amongMembers()) {
+      cluster.ownBanks().forEach(own -> cluster.site(own).keepReceipts(terminal));
       ClusterReceivers receivers = new ClusterReceivers(cluster, source, terminal);
       TransferInput transfers = TransferInput.open(input, flags.options(), receivers);
       if (allBanks) {

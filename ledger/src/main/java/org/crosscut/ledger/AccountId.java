@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.ZeroIds;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable register for an account's id, in its one spelling, as a range of an array. */
@@ -34,8 +36,9 @@ final class AccountId {
     return from == to;
   }
 
-  boolean isPlaceholder() {
-    return Ids.doubt(bytes, from, to) == Doubt.PLACEHOLDER;
+  boolean isPlaceholder(Profile profile) {
+    return Ids.doubt(bytes, from, to) == Doubt.PLACEHOLDER
+        || ZeroIds.isSkipped(profile, bytes, from, to);
   }
 
   /** Refuses it, or gives it its one spelling. */

@@ -342,7 +342,7 @@ final class BatchParser {
                 || meaning.bank(row, Column.FROM_BANK).isBlank()
                 || meaning.bank(row, Column.TO_BANK).isBlank()))
         || (profile.skip().contains(Skip.PLACEHOLDERS)
-            && (from.isPlaceholder() || to.isPlaceholder()));
+            && (from.isPlaceholder(profile) || to.isPlaceholder(profile)));
   }
 
   private void write(Facts facts, int payerBank, AccountId payer, int payeeBank, AccountId payee) {

@@ -22,6 +22,11 @@ public record Watermark(long rows, long position, String keyDigest) {
     return new Watermark(rows, 0, "00".repeat(Batch.KEY_DIGEST_BYTES));
   }
 
+  /** For the batch that this Idempotency-Key saved. */
+  public static Watermark of(long rows, long position, String key) {
+    return new Watermark(rows, position, HexFormat.of().formatHex(RowNames.ofKey(key)));
+  }
+
   public static Watermark read(ByteReader in) {
     return new Watermark(
         in.readLong(), in.readLong(), HexFormat.of().formatHex(in.readRaw(Batch.KEY_DIGEST_BYTES)));

@@ -33,7 +33,7 @@ public final class JvmOptions {
    * Set on a node whose engine may have only the memory that the node's own limit leaves. Neither
    * can then fill a container, where Linux would kill both. It is off because on a host only the
    * engine dies, and a node seldom uses its limit; packaging/site.yaml sets it
-   * (journal/a-round-could-kill-its-pod.md).
+   * (journal/bugs/a-round-could-kill-its-pod.md).
    */
   public static final String ONE_BUDGET_PROPERTY = "crosscut.oneBudget";
 

@@ -134,12 +134,13 @@ public record RoundSpec(
 
   /** Why {@link #checkRunnable} would refuse. */
   public Optional<String> objection() {
+    if (groupSize > 1) return Optional.of(NO_GROUPS);
     if (!Levels.OFFERED.has(level)) {
       return Optional.of(
           "the round is at level %s, and Crosscut %s takes only %s"
               .formatted(level, Release.VERSION, Levels.OFFERED));
     }
-    return Optional.of(NO_GROUPS).filter(_ -> groupSize > 1);
+    return Optional.empty();
   }
 
   /** The hub's site number. */

@@ -75,7 +75,7 @@ public final class BankNode {
       intake.beforeRefusing(() -> catchUp(voter));
       intake.beforeOutsiders(role::requireCertainMembers);
       currency.start(node, voter.log(), intake);
-      new TransferRoutes(api, voter, intake, role.aftermath(voter)).add(api);
+      new TransferRoutes(api, voter, intake, role.aftermath(voter), role.senders(voter)).add(api);
       new SourceRoutes(voter, ledger, intake, role.aftermath(voter).profiles(intake)).add(api);
       new AccountRoutes(voter, servedClusterings, tables, flows, role.desk()).add(api);
       ReconciliationRoutes.add(api, voter, ledger);

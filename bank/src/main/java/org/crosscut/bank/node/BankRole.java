@@ -269,6 +269,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     upgrade.start(voter, this::entry);
   }
 
+  Senders senders(Voter<BankState, ?, ?> voter) {
+    return new Senders(voter, ledger, marks, this::entry);
+  }
+
   Aftermath aftermath(Voter<BankState, ?, ?> voter) {
     return new Aftermath(voter, ledger, marks, positions);
   }

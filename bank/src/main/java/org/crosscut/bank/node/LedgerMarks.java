@@ -91,6 +91,25 @@ final class LedgerMarks {
         highestPosition(lost));
   }
 
+  /** A watermark for a sender to keep. Any voter gives them, so its age is the clock's. */
+  String receipt(Watermark batch, BankState.@Nullable Loss last) {
+    long loss = last == null ? 0 : last.id();
+    Context context =
+        new Context(0, loss, batch.rows(), batch.position(), ProfileDigest.of(ledger.profiles()));
+    long age = System.currentTimeMillis() * AGE_A_MILLISECOND;
+    return seal.seal(new Mark(batch, 0, age, 0, context));
+  }
+
+  /** What a receipt says, if it is this bank's and the log does not go through it. */
+  Optional<Mark> unheld(String receipt) {
+    return seal.open(receipt).filter(mark -> !goesThrough(mark.watermark()));
+  }
+
+  /** Whether the log's last loss awaits an operator, or has given up that receipt's history. */
+  boolean accountsFor(Mark receipt, BankState.@Nullable Loss last) {
+    return last != null && (!last.accepted() || predates(receipt, last.id(), positions.last()));
+  }
+
   /** One that names another loss is either older than this one, or of a future that was lost. */
   private static boolean predates(Mark mark, long loss, Positions.Leap leap) {
     Context context = mark.context();

@@ -24,11 +24,14 @@ final class TransferRoutes {
   private final Voter<?, ?, ?> voter;
   private final Intake intake;
   private final Aftermath aftermath;
+  private final Senders senders;
   private final Counter saved;
   private final Counter leftOut;
   private final Counter refused;
 
-  TransferRoutes(Api api, Voter<?, ?, ?> voter, Intake intake, Aftermath aftermath) {
+  TransferRoutes(
+      Api api, Voter<?, ?, ?> voter, Intake intake, Aftermath aftermath, Senders senders) {
+    this.senders = senders;
     this.aftermath = aftermath;
     this.voter = voter;
     this.intake = intake;
@@ -78,6 +81,7 @@ final class TransferRoutes {
   private void take(Context request) throws IOException {
     Terms sent = Terms.read(request::header);
     byte[] csv = body(request);
+    senders.hear(request);
     aftermath.profiles(intake).requireKnown(sent, csv);
     String key = request.header("Idempotency-Key");
     Terms terms =
@@ -91,7 +95,9 @@ final class TransferRoutes {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
     }
     try {
-      acknowledge(request, aftermath.submit(intake, key, csv, terms));
+      Receipt receipt = aftermath.submit(intake, key, csv, terms);
+      senders.give(request, key, receipt);
+      acknowledge(request, receipt);
     } catch (BadBatch e) {
       refused.labelValues(Refusal.BAD_BATCH).inc();
       throw e;

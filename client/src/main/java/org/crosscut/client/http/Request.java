@@ -23,6 +23,8 @@ public record Request(
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** A POST if it has a body, and otherwise a GET. */
+  static final String TRANSFERS = "/v1/transfers";
+
   public Request(
       String path, Map<String, String> headers, byte @Nullable [] body, Duration timeout) {
     this(body == null ? "GET" : "POST", path, headers, body, timeout);
@@ -45,7 +47,7 @@ public record Request(
   /** A batch of transfers: CSV with its header. */
   public static Request transfers(String key, byte[] csv) {
     return new Request(
-        "/v1/transfers", Map.of("Content-Type", "text/csv", "Idempotency-Key", key), csv, TIMEOUT);
+        TRANSFERS, Map.of("Content-Type", "text/csv", "Idempotency-Key", key), csv, TIMEOUT);
   }
 
   public Request withHeader(String name, String value) {

@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.site.http.NodeStatus;
 import org.crosscut.site.http.VoterList;
@@ -58,6 +59,9 @@ public final class SiteClient implements AutoCloseable {
   private final Supplier<Optional<ClusterFile.Site>> reread;
   private final AtomicReference<String> preferred = new AtomicReference<>("");
 
+  private final Path folder;
+  private volatile @Nullable LastReceipt lastReceipt;
+
   /**
    * @param folder the cluster's, against which a relative certificate path is resolved
    */
@@ -76,6 +80,7 @@ public final class SiteClient implements AutoCloseable {
       Supplier<Optional<ClusterFile.Site>> reread) {
     this.reread = reread;
     this.site = site;
+    this.folder = folder;
     token = entry.token();
     urls = new VoterUrls(entry);
     Path certificate = folder.resolve(entry.ca());
@@ -111,6 +116,11 @@ public final class SiteClient implements AutoCloseable {
     return site;
   }
 
+  /** From now on, batches show the bank the last receipt that was given to this folder. */
+  public void keepReceipts(Reporter reporter) {
+    lastReceipt = new LastReceipt(folder, site, reporter);
+  }
+
   /** Tells the site from its namesake in another consortium, and outlasts a restore. */
   public byte[] publicKey() {
     return authority.getPublicKey().getEncoded();
@@ -127,7 +137,12 @@ public final class SiteClient implements AutoCloseable {
 
   /** Asks one node, once. After an exception, a POST may or may not have taken effect. */
   public Reply ask(String node, Request request) throws IOException {
-    return exchange(node, request, null);
+    LastReceipt kept = lastReceipt;
+    if (kept == null) return exchange(node, request, null);
+    Request sent = kept.addTo(request);
+    Reply reply = exchange(node, sent, null);
+    kept.hear(sent, reply);
+    return reply;
   }
 
   /** {@link #send(Request, Duration)} with the usual {@link #PATIENCE}. */

@@ -87,6 +87,7 @@ final class Bookings {
     Kind kind = reversal ? Kind.REVERSAL : detail.returned() ? Kind.RETURN : Kind.PAYMENT;
     End other = kind == Kind.PAYMENT ? detail.far() : partyOfUndone(detail);
     if (dossier.filling != null) tell(dossier.filling, detail, kind, other);
+    if (kind != Kind.PAYMENT && hasUntoldParties(detail)) return undoesUnknown(amount);
     if (other.account().isEmpty() && kind != Kind.PAYMENT && !detail.isFee()) {
       Optional<End> found = partyByReference(detail);
       // The deposit of a cheque seldom names its drawer, and then was no transfer.
@@ -182,10 +183,20 @@ final class Bookings {
   private boolean hasOtherNear(Detail detail) {
     if (!namesTwoOthers(detail)) return isOther(detail.near());
     if (isAtOwnBank(detail.near()) != isAtOwnBank(detail.far())) return isAtOwnBank(detail.far());
-    String far = Ids.canonical(detail.far().account());
+    return partyByReference(detail).filter(party -> isSame(party, detail.far())).isEmpty();
+  }
+
+  /** Whether neither their banks nor the payment that is undone tell which is the account's. */
+  private boolean hasUntoldParties(Detail detail) {
+    if (!namesTwoOthers(detail) || isAtOwnBank(detail.near()) != isAtOwnBank(detail.far()))
+      return false;
     return partyByReference(detail)
-        .filter(party -> Ids.canonical(party.account()).equals(far))
+        .filter(party -> isSame(party, detail.near()) || isSame(party, detail.far()))
         .isEmpty();
+  }
+
+  private static boolean isSame(End one, End other) {
+    return Ids.canonical(one.account()).equals(Ids.canonical(other.account()));
   }
 
   private boolean namesTwoOthers(Detail detail) {
@@ -223,7 +234,7 @@ final class Bookings {
   private Payment undoesUnknown(Element amount) {
     if (!skipsIncomplete && dossier.filling == null) {
       throw new BadInput(
-          "this returns or reverses a payment, but names no other account, and no payment in the"
+          "this returns or reverses a payment, but does not show the other account, and no payment in the"
               + " input has its reference. Load it in one folder with that payment's statement. Under"
               + " --skip incomplete it is left out, and the payment still counts.");
     }

@@ -16,18 +16,14 @@ import org.crosscut.ledger.rows.Profile;
 final class FoundBanks {
   private FoundBanks() {}
 
-  /** A BIC covers its branches. Any other two spellings that may be one bank are refused. */
+  /** XXX is no branch. Any other two spellings that may be one bank are refused. */
   static List<String> among(Path input, SortedSet<String> spellings, Profile profile) {
     List<String> banks = new ArrayList<>();
     Map<String, String> byLook = new HashMap<>();
     for (String bank : spellings) {
       boolean declared = profile.bankNames().containsValue(bank);
       String head = declared ? null : BankNames.institutionOf(bank);
-      if (head != null
-          && !bank.equals(head)
-          && BankNames.withoutBranch(bank).equals(head)
-          && (spellings.contains(head)
-              || (!bank.endsWith("XXX") && spellings.contains(head + "XXX")))) {
+      if (head != null && bank.equals(head + "XXX") && spellings.contains(head)) {
         continue;
       }
       String look = Normalizer.normalize(head == null ? bank : head, Normalizer.Form.NFKC);

@@ -64,7 +64,8 @@ final class Holders {
       throw new Failure(
           "%s: the bank \"%s\" is not a member. The members are %s. If it is another name for one,"
                   .formatted(table, holder, String.join(", ", banks))
-              + " use --bank-names '%s=MEMBER'.".formatted(holder));
+              + " use --bank-names '%s=MEMBER'.".formatted(holder)
+              + BankNames.adviceOnBranches(holder));
     }
     return new Held(table, holder);
   }

@@ -27,6 +27,7 @@ import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.ZeroIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,7 +204,7 @@ public final class InputFile {
       return null;
     }
     try (InputStream bytes = TextTable.bytesOf(path)) {
-      long rows = new PlainLines(banks, holder, sink).read(bytes);
+      long rows = new PlainLines(banks, holder, new ZeroIds(options.profile()), sink).read(bytes);
       return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null, List.of());
     } catch (IOException unreadable) {
       throw failure(path, this::place, unreadable);

@@ -10,6 +10,7 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.BankIndex;
 import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.ZeroIds;
 
 /**
  * A short cut through a file that is already in the form that banks take: the five columns in their
@@ -44,6 +45,7 @@ public final class PlainLines {
 
   private final BankIndex banks;
   private final int holder;
+  private final ZeroIds zeros;
   private final Sink sink;
 
   private final byte[] text = new byte[BUFFER_BYTES];
@@ -56,7 +58,8 @@ public final class PlainLines {
   private int copiedTo;
 
   /** {@code holder} is the bank that must be at one end of each transfer, or -1. */
-  PlainLines(List<String> banks, int holder, Sink sink) {
+  PlainLines(List<String> banks, int holder, ZeroIds zeros, Sink sink) {
+    this.zeros = zeros;
     this.banks = new BankIndex(banks);
     this.holder = holder;
     this.sink = sink;
@@ -68,7 +71,7 @@ public final class PlainLines {
     for (int held = 0; ; ) {
       int end = held + in.readNBytes(text, held, BUFFER_BYTES - held);
       if (end == 0) {
-        return lines == 0 ? NOT_PLAIN : lines - 1;
+        return lines == 0 || zeros.isInDoubt() ? NOT_PLAIN : lines - 1;
       }
       if (end < BUFFER_BYTES && text[end - 1] != '\n') {
         // It may be cut short.
@@ -100,8 +103,8 @@ public final class PlainLines {
     int start = at;
     copiedTo = start;
     int fromBank = readBank();
-    int toBank = fromBank >= 0 && skipAccount() ? readBank() : -1;
-    if (toBank < 0 || line > InputFile.MOST_LINES || !skipAccount() || !skipAmount()) {
+    int toBank = fromBank >= 0 && skipAccount(line) ? readBank() : -1;
+    if (toBank < 0 || line > InputFile.MOST_LINES || !skipAccount(line) || !skipAmount()) {
       return false;
     }
     int end = at;
@@ -123,9 +126,11 @@ public final class PlainLines {
     return skipId() ? banks.indexOf(text, start, at - 1) : -1;
   }
 
-  private boolean skipAccount() {
+  private boolean skipAccount(long line) {
     int start = at;
-    if (!skipId() || Ids.doubt(text, start, at - 1) != null) {
+    if (!skipId()
+        || Ids.doubt(text, start, at - 1) != null
+        || !zeros.keeps(text, start, at - 1, line)) {
       return false;
     }
     byte[] iban = Ids.CANONICAL.respelled(text, start, at - 1);

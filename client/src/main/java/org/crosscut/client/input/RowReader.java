@@ -33,6 +33,7 @@ import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.WrittenAmount;
+import org.crosscut.ledger.rows.ZeroIds;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into postings, or says what is wrong with them. */
@@ -53,6 +54,7 @@ final class RowReader {
   private final @Nullable String holder;
   private final ToIntFunction<String> bankIndex;
   private final AmountReader amounts;
+  private final ZeroIds zeros;
   private final Map<String, BigDecimal> rates = new HashMap<>();
   private final Map<String, Sum> skipped = new TreeMap<>();
   private final Map<String, Long> outsiders = new HashMap<>();
@@ -92,6 +94,7 @@ final class RowReader {
             table.suggestsDecimalComma(),
             () -> table.place(table.line()));
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
+    zeros = new ZeroIds(profile);
     heading = layout.currencyOfHeading();
     oneByteEncoding =
         table.isText()
@@ -253,8 +256,9 @@ final class RowReader {
     if (!profile.outsiders()) {
       throw new BadInput(
           ("the bank %s is not a member. If it is another name for one, use --bank-names '%s=MEMBER'."
-                  + " Otherwise add --outsiders, which keeps such payments as their account's totals.")
-              .formatted(show(bank), bank));
+                      + " Otherwise add --outsiders, which keeps such payments as their account's totals.")
+                  .formatted(show(bank), bank)
+              + BankNames.adviceOnBranches(bank));
     }
   }
 
@@ -290,6 +294,7 @@ final class RowReader {
 
   InputFile.Summary finish(long transfers) {
     amounts.finish();
+    zeros.finish();
     meaning.finish(currencies);
     String currency = rates.isEmpty() ? currencies.one() : unitOfRates();
     List<String> remarks = new ArrayList<>(table.remarks());
@@ -392,6 +397,9 @@ final class RowReader {
     }
     if (doubt != null && !profile.literalIds()) {
       throw Ids.misread(doubt, id, line);
+    }
+    if (!zeros.keeps(bytes, 0, bytes.length, line)) {
+      return null;
     }
     byte[] respelled = Ids.CANONICAL.respelled(bytes, 0, bytes.length);
     return respelled == null ? id : new String(respelled, UTF_8);

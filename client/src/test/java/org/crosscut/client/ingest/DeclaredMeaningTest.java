@@ -101,8 +101,10 @@ class DeclaredMeaningTest extends Loading {
   }
 
   @Test
-  void aBicStandsForItsBranchesToo() {
-    load(file("", "AAAANL2A,1,BBBBDEFF500,2,1"), "--bank-names AAAANL2A=a,BBBBDEFF=b");
+  void aBicStandsForItsBranchesOnlyIfThatIsDeclared() {
+    Path file = file("", "AAAANL2A,1,BBBBDEFF500,2,1");
+    assertRefused(file, "--bank-names AAAANL2A=a,BBBBDEFF=b", "BBBBDEFF*");
+    load(file, "--bank-names AAAANL2A=a,BBBBDEFF*=b");
     assertSaved(1);
   }
 

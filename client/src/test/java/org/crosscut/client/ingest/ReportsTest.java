@@ -27,7 +27,6 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,12 +213,12 @@ class ReportsTest extends Loading {
   }
 
   @Test
-  @KnownBug("neither the banks nor the input show which party is the account itself")
-  void alsoIfItNamesNoBanksAndComesAlone() throws IOException {
-    String back = Y_TO_X.replaceFirst("<RltdAgts>.*", "");
-    for (String statement : paidAndReturned(1, in("UETR", "u"), back)) {
-      load(messages(statement), BY_IBANS);
-    }
+  void oneThatNamesNoBanksNeedsItsPayment() throws IOException {
+    List<String> both =
+        paidAndReturned(1, in("UETR", "u"), Y_TO_X.replaceFirst("<RltdAgts>.*", ""));
+    load(messages(both.get(0)), BY_IBANS);
+    assertRefused(messages(both.get(1)), BY_IBANS, "that payment's statement");
+    load(messages(both.get(0), both.get(1)), BY_IBANS);
     assertEquals(Map.of("x,b,NL91ABNA0417164300", BigDecimal.ONE), banks.pairs(0));
   }
 

@@ -36,9 +36,9 @@ class BanksTest {
   }
 
   @Test
-  void aBicCoversItsBranchesHoweverEitherIsSpelled() throws IOException {
-    for (String declared : List.of("BBBBDEFF", "BBBBDEFFXXX")) {
-      for (String written : List.of("BBBBDEFF", "BBBBDEFFXXX", "BBBBDEFF500", "bbbb de ff")) {
+  void aBicIsKnownHoweverItIsSpelled() throws IOException {
+    for (String declared : List.of("BBBBDEFF", "BBBBDEFFXXX", "BBBBDEFF*")) {
+      for (String written : List.of("BBBBDEFF", "BBBBDEFFXXX", "bbbb de ff")) {
         assertEquals(
             List.of("a/x>b/y 1"),
             rows(
@@ -136,7 +136,9 @@ class BanksTest {
   void banksThatAreFoundInAFileHaveOneNameEach() throws IOException {
     Path all = folder.resolve("all.csv");
     Reading.write(all, FIVE + "\nAAAANL2A,x,BBBBDEFFXXX,y,1\nBBBBDEFF500,y,AAAANL2AXXX,x,1\n");
-    TransferInput input = TransferInput.open(all, InputOptions.DEFAULT);
+    assertThrows(Failure.class, () -> TransferInput.open(all, InputOptions.DEFAULT));
+    TransferInput input =
+        TransferInput.open(all, Options.declaring("'bank_names': {'BBBBDEFF*': 'BBBBDEFFXXX'}"));
     assertEquals(List.of("AAAANL2A", "BBBBDEFFXXX"), input.banks());
     assertEquals(2, input.files().getFirst().read(_ -> {}).rows());
   }
@@ -166,7 +168,6 @@ class BanksTest {
   }
 
   @Test
-  @KnownBug("in a group that is not listed, another bank's BIC looks like a branch's")
   void norIsOneOfAnUnknownGroup() throws IOException {
     assertRefused(
         file(FIVE, "a,x,COOPDEFF500,y,1"),
@@ -179,7 +180,7 @@ class BanksTest {
     InputOptions options =
         withOutsiders(
             "'iban_banks': {'DE37040044': 'outsider'}, 'bank_names':"
-                + " {'COOPDEFF': 'b', 'POLUPLPR': 'b', 'GENODEF1S04': 'b'}");
+                + " {'COOPDEFF': 'b', 'COOPDEFF*': 'b', 'POLUPLPR': 'b', 'GENODEF1S04': 'b'}");
     for (String bic : List.of("COOPDEFF500", "POLUPLPR", "POLUPLPRXXX")) {
       assertEquals(
           List.of("~a/x>?/" + GERMAN + " 1", "a/x>b/" + OWN + " 1"),

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** ISO 20022. The bank "a" is AAAADEFF, and its statements are of the account x. */
 class MessagesTest {
   private static final InputOptions BICS =
-      Options.declaring("'bank_names': {'AAAADEFF': 'a', 'BBBBNL2A': 'b'}");
+      Options.declaring("'bank_names': {'AAAADEFF*': 'a', 'BBBBNL2A': 'b'}");
   private static final String X_PAYS = party("Dbtr", "x", "AAAADEFFXXX");
   private static final String TO_Y = party("Cdtr", "y", "BBBBNL2A");
 
@@ -248,7 +248,7 @@ class MessagesTest {
     for (int length = 0; length < whole.length(); length++) {
       assertRefused(
           write(whole.substring(0, length)),
-          Options.ownedBy("a", "'outsiders': true, 'bank_names': {'AAAADEFF': 'a'}"),
+          Options.ownedBy("a", "'outsiders': true, 'bank_names': {'AAAADEFF*': 'a'}"),
           "cut short");
     }
   }

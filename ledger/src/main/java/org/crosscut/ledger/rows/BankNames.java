@@ -86,6 +86,14 @@ public final class BankNames {
         : null;
   }
 
+  /** Follows the advice to declare this name, if it is a branch's BIC. */
+  public static String adviceOnBranches(String name) {
+    String institution = institutionOf(name);
+    return institution == null || bic(name).equals(institution)
+        ? ""
+        : " The name %s declares all BICs that begin so.".formatted(institution + ALL_OTHERS);
+  }
+
   /** Whether a cell names no bank: it is empty, or has a word such as NULL. */
   boolean isMissing(String name) {
     return name.isEmpty() || (Ids.isPlaceholder(name) && !members.contains(name));
@@ -137,11 +145,11 @@ public final class BankNames {
       boolean isClear = members.stream().noneMatch(member -> member.startsWith(institution));
       return all.kind == Kind.OUTSIDER && isClear ? new Bank(name, Kind.OUTSIDER, "") : all;
     }
-    if (head == null || head.kind != Kind.MEMBER || !BicGroups.isShared(institution)) return head;
+    if (head == null || head.kind != Kind.MEMBER) return head;
     return new Bank(
         name,
         Kind.UNKNOWN,
-        "%s. Many banks' BICs begin with %s, and the name %s declares all that are not declared yet"
+        "%s. Other banks' BICs may begin with %s too, and the name %s declares all that are not declared yet"
             .formatted(alike(name, "bank_names", head.name).doubt, institution, others));
   }
 
@@ -207,11 +215,12 @@ public final class BankNames {
    */
   public Optional<Bank> of(String name, String account) {
     Bank named = isMissing(name) ? null : named(name);
-    if (named != null && named.kind == Kind.MEMBER) {
+    if (named != null && named.kind != Kind.OUTSIDER) {
       String iban =
           ibanKeys.isEmpty() || !loose.contains(name) ? null : Ibans.withoutCheckDigits(account);
       Bank declared = iban == null ? null : ofDeclaredStart(iban, Ibans.bankOf(iban).length());
-      return Optional.of(declared == null ? named : declared);
+      if (declared != null || named.kind == Kind.MEMBER)
+        return Optional.of(declared == null ? named : declared);
     }
     Bank byIban = ofIban(account, named != null);
     boolean prevails = named == null || (byIban != null && byIban.kind == Kind.MEMBER);

@@ -42,7 +42,25 @@ public enum Direction {
           "belastung",
           "gutschrift",
           "sent",
-          "received");
+          "received",
+          "send",
+          "receive",
+          "withdraw",
+          "deposited",
+          "withdrawn",
+          "deposited",
+          "debited",
+          "credited",
+          "paid out",
+          "paid in",
+          "money out",
+          "money in",
+          "payout",
+          "payin",
+          "expense",
+          "income",
+          "ausgang",
+          "eingang");
 
   private static final Map<String, Mark> MARKS = marks();
   private static final String SUFFIX =

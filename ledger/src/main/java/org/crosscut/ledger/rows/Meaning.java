@@ -71,6 +71,7 @@ public final class Meaning {
   private final boolean hasStatus;
   private final Feed feed;
   private final List<CreditWatch> creditWatches = new ArrayList<>();
+  private final List<StatusWatch> statusWatches = new ArrayList<>();
   private final Map<String, Integer> days = new HashMap<>();
   private final Direction meaningOfYes;
   private final boolean readsMarks;
@@ -102,6 +103,7 @@ public final class Meaning {
     hasStatus = standings.stream().anyMatch(Standing::maySayNone);
     feed = new Feed(layout, standings);
     watchForCredits();
+    watchForStatuses();
     requireWhatIsDeclared();
   }
 
@@ -123,6 +125,15 @@ public final class Meaning {
     for (int field : layout.unusedNamed(_ -> !chosen)) {
       if (standings.stream().noneMatch(standing -> standing.field == field)) {
         creditWatches.add(new CreditWatch(name(field), field, false, medium));
+      }
+    }
+  }
+
+  private void watchForStatuses() {
+    if (hasStatus || profile.columns().containsKey(Column.STATUS)) return;
+    for (int field : layout.unusedNamed(StatusWatch::mayBeUnder)) {
+      if (standings.stream().noneMatch(standing -> standing.field == field)) {
+        statusWatches.add(new StatusWatch(name(field), field, medium));
       }
     }
   }
@@ -260,11 +271,8 @@ public final class Meaning {
     if (isBeforeChangeover(day) && !mayCorrectEarlierRow(row, corrects)) {
       return leave(LeftOut.BEFORE_CHANGEOVER);
     }
-    for (int at = creditWatches.size() - 1; at >= 0; at--) {
-      if (!creditWatches.get(at).see(row)) {
-        creditWatches.remove(at);
-      }
-    }
+    creditWatches.removeIf(watch -> !watch.see(row));
+    statusWatches.removeIf(watch -> !watch.see(row));
     currencyColumns.see(row, sign);
     Facts facts =
         new Facts(
@@ -377,6 +385,7 @@ public final class Meaning {
     feed.finish();
     banks.finish();
     creditWatches.forEach(CreditWatch::finish);
+    statusWatches.forEach(StatusWatch::finish);
     currencyColumns.finish(into);
   }
 

@@ -43,10 +43,10 @@ final class Standing {
                   + "|syschangeoperation|header(operation|changeoper)")
           .asMatchPredicate();
 
-  private static final String PAID =
+  static final String PAID =
       "completed complete settled booked posted paid sent executed succeeded success successful"
           + " cleared processed done book acsc accc";
-  private static final String UNPAID =
+  static final String UNPAID =
       "pending pdng declined denied failed failure rejected rjct cancelled canceled canc void"
           + " voided expired";
 

@@ -9,9 +9,10 @@
  *
  * <p>{@link org.crosscut.ledger.rows.RowShape} checks that fields were split as they were meant,
  * with {@link org.crosscut.ledger.rows.WrittenAmount} for what could be an amount, and {@link
- * org.crosscut.ledger.rows.Ids} that accounts are real. {@code OtherColumns} and {@code
- * CreditWatch} check that no ignored column changes the meaning of an amount. All object with a
- * {@link org.crosscut.ledger.rows.Misread}. {@link org.crosscut.ledger.rows.Currencies} and {@link
+ * org.crosscut.ledger.rows.Ids} and {@link org.crosscut.ledger.rows.ZeroIds} that accounts are
+ * real. {@code OtherColumns}, {@code CreditWatch} and {@code StatusWatch} check that no ignored
+ * column changes the meaning of an amount. All object with a {@link
+ * org.crosscut.ledger.rows.Misread}. {@link org.crosscut.ledger.rows.Currencies} and {@link
  * org.crosscut.ledger.rows.Direction} know the spellings of their values. {@link
  * org.crosscut.ledger.rows.Cells} is for ids on their way out, and {@link
  * org.crosscut.ledger.rows.Digests} for comparing sets of rows.

@@ -1,6 +1,6 @@
 # A download that broke off logged a stack trace (J26)
 
-**Found by** the keeper of [an outside record](an-outside-record.md).
+**Found by** the keeper of [an outside record](../an-outside-record.md).
 
 **How it showed.** Javalin logged an error with an `IllegalStateException`.
 

@@ -2,7 +2,7 @@
 
 **Found by** CI, where `GrowthTest` saw 1,395,896 bytes grow to 1,814,884: 1.3002 times, for a bound of 1.3.
 
-**Cause.** Fully merged, ten times the history takes 1.243 times the disk, since sums and counts get longer. [The policy](ledger.md#when-to-merge) left another 10% of repeats unmerged, and timing decides how many a load leaves.
+**Cause.** Fully merged, ten times the history takes 1.243 times the disk, since sums and counts get longer. [The policy](../ledger.md#when-to-merge) left another 10% of repeats unmerged, and timing decides how many a load leaves.
 CI kept no files, so the case was staged: after the test's loads, ten batches each repeated 1% of a load. The ratio rose to 1.299 after three and 1.383 after seven.
 A first guess, that [compaction had yet to begin](still-disk-is-not-compacted.md), would not explain so small an excess.
 

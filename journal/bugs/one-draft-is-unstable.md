@@ -1,6 +1,6 @@
 # One draft is unstable (K5, K6, K7, K9)
 
-The contest that this page describes has since been replaced: see [one solver](one-solver.md).
+The contest that this page describes has since been replaced: see [one solver](../one-solver.md).
 
 **Found by** earlier sweeps and fault runs, and a tester of answers. A round and `central` parted by up to 195 times, close communities were fused, and the grain fell to half.
 

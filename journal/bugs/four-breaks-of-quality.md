@@ -1,6 +1,6 @@
 # Shops, faint towns and a bound that the hub saw broken (K5, K7)
 
-The contest that this page describes has since been replaced: see [one solver](one-solver.md).
+The contest that this page describes has since been replaced: see [one solver](../one-solver.md).
 
 **Found by** sweeps of random hard graphs. [An earlier attempt](one-draft-is-unstable.md) made three of these changes at once, and was dropped. Here each was measured against 0363175b, on 1,200 rounds of tuning or the shapes among them that it can touch.
 

@@ -5,7 +5,7 @@
 | Case | Cause | Fix |
 |---|---|---|
 | Long ids and no mirrors (Q2) | Each payer sent all its payees' ids, priced at 5 bytes each | Payers list tokens of 3 or 4 bytes, and each unknown id is asked of one. The test's round now sends 1.29 MB, of a bound of 2.96. |
-| ε of 0.95 (Q7) | The sample stopped shrinking at 0.7 | It goes on. At 0.99 the uploads fell from 1.20 to 1.02 MB, and each hard graph stays within ε. A dense graph with no home banks fits since banks [send support](boundary-bound.md#when-most-pairs-cross). Graphs denser than the test's were not tried. |
+| ε of 0.95 (Q7) | The sample stopped shrinking at 0.7 | It goes on. At 0.99 the uploads fell from 1.20 to 1.02 MB, and each hard graph stays within ε. A dense graph with no home banks fits since banks [send support](../boundary-bound.md#when-most-pairs-cross). Graphs denser than the test's were not tried. |
 | A slow round (Q5) | Each heartbeat repeated the whole state as JSON | `Shorthand` deflates it against those before, to about 80 bytes with TLS. Reports carry one total, not each session. |
 | 64 banks (D8) | 3.5 kB a pair, and 48 KiB a bank kept back | The same; pings every 2 s above 16 banks; no fingerprint on a short message; short offers for small sets; a reserve that follows the number of banks |
 | Changes of leader (K16) | Signals, and four handshakes a session | The same, and further lanes open only for bulk. A change that keeps its sessions costs two banks about 4 KB. |

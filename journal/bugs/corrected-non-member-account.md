@@ -1,6 +1,6 @@
 # Correcting a non-member's account left both receipts (J10)
 
-**Found by** its author, who [recorded it](counting-by-name.md). The account's total had both.
+**Found by** its author, who [recorded it](../counting-by-name.md). The account's total had both.
 
 **Cause.** A receipt is named by its payer's account, since the bank's name may be respelled.
 

@@ -1,6 +1,6 @@
 # One round at ten times the stand-in did not end (J16)
 
-**Found by** a benchmark of 0.5, which [stopped one round at 240 s](beside-the-last-release.md#ten-times-as-large) and kept no log.
+**Found by** a benchmark of 0.5, which [stopped one round at 240 s](../beside-the-last-release.md#ten-times-as-large) and kept no log.
 
 **It did not recur.** Commit e934e8bb ran 30 nights on 32 cores, with one node a site and `--wan`. The graph came from `generate --accounts 33333333 --transfers 500000000 --k 2000 --seed 6421`, loaded bank by bank.
 Each night added 3 million transfers, and the cluster was restarted before every tenth.

@@ -1,6 +1,6 @@
 # Halves of noise passed for communities (K5, K7, K9)
 
-The contest that this page describes has since been replaced: see [one solver](one-solver.md).
+The contest that this page describes has since been replaced: see [one solver](../one-solver.md).
 
 **Found by** the sweep after [the contest](one-draft-is-unstable.md) came in. Without groups, 11 of 2,369 rounds were over twice `central`, against 5 with release 0.3.
 

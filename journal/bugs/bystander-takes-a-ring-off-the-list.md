@@ -1,6 +1,6 @@
 # A bystander or a crowd of households took a ring off the list (J15)
 
-**Found by** the author of the [screen for households](households.md), who listed both cases as left.
+**Found by** the author of the [screen for households](../households.md), who listed both cases as left.
 
 **How it showed.** One account with a large income from non-members paid into a ring of six, and the ring was not listed. Nor was a small ring beside 14,000 households.
 

@@ -120,7 +120,7 @@ rule of the second attempt below, gave the same counts on the 45 rounds that it 
 
 ## Groups cut at random from a fused region
 
-The figures above came from an older solver, and partly from logs. So we ran the code of 6d0052ba, on a generator written anew: [the result](groups.md#why-they-were-removed). It does not compare with the earlier sweeps. The sweep
+The figures above came from an older solver, and partly from logs. So we ran the code of 6d0052ba, on a generator written anew: [the result](../groups.md#why-they-were-removed). It does not compare with the earlier sweeps. The sweep
 was a scratch program, with the hub's two classes for trials and the verdict patched to log. A refused round was run again with the verdict off, to see whether it was sound.
 
 **The common cause.** Of the 50 first nights that break a bound, 30 keep all without groups. Of those, 18 are on close or nested towns, and 20 break the grain. A bank's votes fuse close towns into one region, and `Groups.cut` deals

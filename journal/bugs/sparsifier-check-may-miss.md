@@ -13,7 +13,7 @@ Small graphs were measured exactly, and the others by `verify`'s Lanczos, which 
 | 60,000 to 200,000 | 1 to 12 | 71 | 0.87 | 0.03 |
 | 95,000 to 120,000 a bank, 4% in communities of 6 to 80 with conductances up to 0.4 | 1 or 2 | 10 | 0.88 | 0.02 |
 
-The last row is for shares that are too large for the long search. It has few samples, and [an earlier study](small-communities.md) of such shares reached 0.96 ε.
+The last row is for shares that are too large for the long search. It has few samples, and [an earlier study](../small-communities.md) of such shares reached 0.96 ε.
 
 **Result.** No sample broke ε. Banks accept up to 0.88 ε, and what they missed was always less than the other 0.12. Nothing was changed.
 This is evidence and no proof: shares of millions of accounts were not tried, and the promise stays one of high probability.

@@ -16,4 +16,4 @@ after the wait. A vote now counts only if nobody was elected without it. In one 
 
 **Cost.** A survey must outwait the longest election. So a voter of five that starts while another is down waits 11 s, not 2.5 s.
 
-[Our own core](own-core.md#the-design) needs no pace and no reflection. `ElectionTest.slowDisksStillElectALeader` has the case now.
+[Our own core](../own-core.md#the-design) needs no pace and no reflection. `ElectionTest.slowDisksStillElectALeader` has the case now.

@@ -4,7 +4,7 @@
 
 **How it showed.** A bank was restored from before an admission, and the hub was rebuilt and heard that bank first. Twenty replayed payments to the newcomer were saved as payments with a non-member, and the next clustering lacked them.
 
-**Cause.** Batches that may name non-members [waited](members.md) only until the bank's members agreed with the hub's. Both had just the founders.
+**Cause.** Batches that may name non-members [waited](../members.md) only until the bank's members agreed with the hub's. Both had just the founders.
 
 **Fix.** A hub whose log may lack a change of the members calls its list *provisional*, until it has heard all banks. A bank that learns of its loss under such a hub logs that first, and those batches get 503 until the hub is certain.
 It is in the log so that it outlasts a change of leader, and so that no later outage of the hub stops a feed.

@@ -31,7 +31,7 @@ No passive test tells the two banks apart, so the gateway now closes a session t
 On real processes, with a relay of 25 KB/s, the refusal came 27.1 s after the pause, and now comes after 13.3 s. Without the pause the round is published.
 To stop reading in place of closing would waste no bytes, but the receiver's own buffer would take seconds to fill, and the control lane's timeouts have doubled by then. I did not try it.
 
-**Cost.** A live bank whose signals are starved for 8 s shakes hands again, and resends what was on its way. The longest gap measured on [a full link](full-links.md) was 4.5 s.
+**Cost.** A live bank whose signals are starved for 8 s shakes hands again, and resends what was on its way. The longest gap measured on [a full link](../full-links.md) was 4.5 s.
 **Tests:** `JurorTest.aQuickRestartCostsNoRoundAndForgetsNoOutage`, `StarvedHeartbeatsTest`, `StarvedLaneTest`.
 
 ## Published, and then refused (O13)

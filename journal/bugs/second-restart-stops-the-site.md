@@ -1,6 +1,6 @@
 # With one of three voters down, restarting a second stopped the site
 
-K19. A starting voter of three had to hear both others, since [no disk can be trusted](recovery.md).
+K19. A starting voter of three had to hear both others, since [no disk can be trusted](../recovery.md).
 
 ## Why an identity for each disk cannot mend it
 
@@ -36,7 +36,7 @@ keeps the surety no longer. A does the same with B. History 2 cannot happen unde
 Safety does not depend on C really being dead. That only decides when a bond is worth its cost: if A dies while B is bound, B and C must wait for A, on any disk. So B binds itself at once
 only if C's machine refuses the connection or C is still loading, for C must then hear A anyway. Silence may be a pause or a cut, so it takes 31 s.
 
-Three races needed care, and each has a planted bug in [the simulation](own-core.md#planted-bugs).
+Three races needed care, and each has a planted bug in [the simulation](../own-core.md#planted-bugs).
 
 - A surety can be held up on its way, and arrive after its bond has ended. So it counts only with a token that changes at each survey and release.
 - A surety that a restart used up would be lost with a lost reply. So none is used up, and the restarted voter takes the bond over.

@@ -4,7 +4,7 @@
 
 **Cause.** Each bank measured its error against the energy of all banks' pairs at its accounts, as if the others' were exact. So each could spend nearly the whole ε.
 
-**Fix.** A bank counts only a part of the others' conductance, the *credit*. It follows from [an inequality](../docs/sparsifier.md#how-the-banks-errors-add-up) in which rounding adds linearly and sampling in quadrature.
+**Fix.** A bank counts only a part of the others' conductance, the *credit*. It follows from [an inequality](../../docs/sparsifier.md#how-the-banks-errors-add-up) in which rounding adds linearly and sampling in quadrature.
 It is 0.48 for two banks at ε = 0.5, and 0.08 at ε = 0.1, where rounding takes nearly all. The same number now sets the least rate at a ghost, in place of a constant of its own.
 
 **What was tried.** Figures are a round's bytes over those of 0.5, on one seed, with nine banks.
@@ -16,7 +16,7 @@ It is 0.48 for two banks at ε = 0.5, and 0.08 at ε = 0.1, where rounding takes
 | **The same, and a first draw counts a ghost's credit 1.7 times** | 1.01 | 1.03 | 1.24 |
 
 The first needs one assumption less. But its true error in the last column was 0.35 ε, and by arithmetic its bytes would break the traffic bound at 100,000 accounts.
-No credit at all needs no assumption, but the boundary then [grows with the transfers](boundary-bound.md). The factor of 1.7 only chooses the first sample, which is measured like any other.
+No credit at all needs no assumption, but the boundary then [grows with the transfers](../boundary-bound.md). The factor of 1.7 only chooses the first sample, which is measured like any other.
 
 **Result.** These are whole audited rounds in one process, on seven kinds of graph with 2 to 16 banks and ε from 0.1 to 0.9. The error is that of `verify`'s Lanczos, and so a lower bound.
 
