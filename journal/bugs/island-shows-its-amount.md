@@ -11,7 +11,11 @@ So the bank scales all such weights alike, to keep their total. They stay 19% ap
 
 **Cost.** Such an island's volume is off by up to 19%. If a bank has just one such pair, there is no total to keep, and a cluster with most of the volume has its conductance off by up to 9% of that island's part in the rest.
 
-**What is left.** One of the k clusters may have a single pair inside it or across its cut, at one bank or in all. That is still shown to 0.4%, since its conductance is held to 1% and its cut to 1 ± ε.
-Where the pair is a small part of the cluster's sum both could be kept, but a bank does not know that without another message.
+**The k clusters.** One of them too may have a single pair inside it or across its cut, at one bank or in all. That was at first still shown to 0.4%, since its conductance was held to 1% and its cut to 1 ± ε.
+From level 4 the bank rounds such a sum like a pair's weight, and tells the hub which cuts those are. The hub lets that part of a cut stand for any weight that rounds to it, and holds the rest as before.
+Without that, a round at ε = 0.1 could be refused for the rounding alone. Guessing the coarse cuts from their values would have needed no new format, but would have widened one sound sum in 24.
 
-**Test.** `DisclosureTest.anIslandOfOnePairShowsOnlyACoarseWeight`, and `soDoesACutOfOnePair` for what is left.
+The price falls on small graphs. A conductance is off by up to 9% of the share that such pairs have in the cut, so by 9% where one payment joins two clusters. `verify` allows for that, and a check that demands 1% fails there.
+Where the pair is a small part of the cluster's sum, banks could hide it from the hub by masks that cancel. That takes another message between them, and was not built.
+
+**Test.** `DisclosureTest.anIslandOfOnePairShowsOnlyACoarseWeight`, `soDoesACutOfOnePair` and `soDoesTheInsideOfAClusterOfOnePair`.

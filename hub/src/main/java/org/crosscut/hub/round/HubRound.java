@@ -103,10 +103,11 @@ public final class HubRound {
     }
 
     progress.stage("score");
-    ClusterTable table = receiveSums(courier, limit);
+    List<ClusterSums> sums = receiveSums(courier, limit);
+    ClusterTable table = ClusterTable.of(limit, sums);
     double[] kept = new double[k];
     IntStream.range(0, k).forEach(label -> kept[names.ids()[label]] = cuts[label]);
-    Promises.checkClusters(spec, vertices, table, kept);
+    Promises.checkClusters(spec, vertices, table, sums, kept);
     List<Candidate> candidates = rings.receive(courier, k, table);
     Succession.Rings past =
         Succession.of(
@@ -131,10 +132,9 @@ public final class HubRound {
     return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 
-  private ClusterTable receiveSums(Courier courier, int limit) {
+  private List<ClusterSums> receiveSums(Courier courier, int limit) {
     List<byte[]> sums = Banks.hear(courier, spec.hub(), ClusterSums.TOPIC);
-    return ClusterTable.of(
-        limit, sums.stream().map(sum -> ClusterSums.decode(sum, limit)).toList());
+    return sums.stream().map(sum -> ClusterSums.decode(sum, limit)).toList();
   }
 
   private HubResult conclude(

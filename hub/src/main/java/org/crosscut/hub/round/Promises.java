@@ -3,9 +3,11 @@ package org.crosscut.hub.round;
 import java.util.List;
 import java.util.Locale;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 
@@ -37,7 +39,8 @@ final class Promises {
   }
 
   /** Holds the banks' sums over raw edges against the merged sparsifier, under the final labels. */
-  static void checkClusters(RoundSpec spec, int vertices, ClusterTable exact, double[] keptCuts) {
+  static void checkClusters(
+      RoundSpec spec, int vertices, ClusterTable exact, List<ClusterSums> sums, double[] keptCuts) {
     if (exact.vertices() != vertices) {
       throw refusal("the banks labelled %d accounts of %d", exact.vertices(), vertices);
     }
@@ -46,7 +49,8 @@ final class Promises {
         throw refusal("cluster %d is empty", cluster.cluster());
       }
       if (cluster.cluster() < spec.k()) {
-        checkCut(spec.epsilon(), cluster, keptCuts[cluster.cluster()]);
+        double coarse = sums.stream().mapToDouble(sum -> sum.coarseCut(cluster.cluster())).sum();
+        checkCut(spec.epsilon(), cluster, coarse, keptCuts[cluster.cluster()]);
       } else if (cluster.cut() > 0) {
         throw refusal(
             "island %d has payments to other accounts, which the sparsifier lost",
@@ -55,9 +59,11 @@ final class Promises {
     }
   }
 
-  private static void checkCut(double epsilon, Cluster cluster, double keptCut) {
-    double least = (1 - epsilon) * cluster.cut() * (1 + ROUNDING);
-    double most = (1 + epsilon) * cluster.cut() * (1 - ROUNDING);
+  /** The {@code coarse} part of the cut stands for any weights that round to it. */
+  private static void checkCut(double epsilon, Cluster cluster, double coarse, double keptCut) {
+    double fine = cluster.cut() - coarse;
+    double least = (1 - epsilon) * (fine * (1 + ROUNDING) + coarse / (1 + WeightCode.MAX_ERROR));
+    double most = (1 + epsilon) * (fine * (1 - ROUNDING) + coarse * (1 + WeightCode.MAX_ERROR));
     if (!(keptCut >= least && keptCut <= most)) {
       throw refusal(
           "the cut of cluster %d is %.3f times as large in the sparsifier as in the snapshot,"

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
@@ -41,6 +42,21 @@ class PromisesTest {
     assertRefused("5 accounts of 4", () -> checkClusters(new int[] {2, 1, 2}, 1, 0));
   }
 
+  @Test
+  void aCoarseCutWidensOnlyItsOwnClustersToleranceByItsRounding() {
+    double[] cut = {1, 1};
+    ClusterSums fine = ClusterSums.ofAll(new int[] {1, 1}, new double[2], cut);
+    List<ClusterSums> sums =
+        List.of(fine, ClusterSums.decode(fine.withCoarseCuts(new int[] {0}).encode(2), 2));
+    Consumer<double[]> check =
+        kept -> Promises.checkClusters(SPEC, 4, ClusterTable.of(2, sums), sums, kept);
+    check.accept(new double[] {3.12, 2});
+    check.accept(new double[] {0.97, 2});
+    assertRefused("cut of cluster 0", () -> check.accept(new double[] {3.14, 2}));
+    assertRefused("cut of cluster 0", () -> check.accept(new double[] {0.95, 2}));
+    assertRefused("cut of cluster 1", () -> check.accept(new double[] {2, 3}));
+  }
+
   private static Sealed upload(int bytes, double error) {
     List<UploadHeader.Peer> peers = List.of(new UploadHeader.Peer(1, 0, 0));
     UploadHeader header = new UploadHeader(4, peers, Map.of(UploadHeader.MEASURED, error));
@@ -56,7 +72,7 @@ class PromisesTest {
     double[] kept = {1, 1};
     ClusterSums sums =
         ClusterSums.ofAll(accounts, new double[] {0, 0, 1}, new double[] {cut, cut, islandCut});
-    Promises.checkClusters(SPEC, 4, ClusterTable.of(3, List.of(sums)), kept);
+    Promises.checkClusters(SPEC, 4, ClusterTable.of(3, List.of(sums)), List.of(sums), kept);
   }
 
   private static void assertRefused(String reason, Executable check) {

@@ -43,7 +43,6 @@ import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** What a round's messages tell the sites that get them. */
@@ -115,7 +114,6 @@ class DisclosureTest extends Rounds {
   }
 
   @Test
-  @KnownBug("a cluster's cut of one pair shows that pair's weight to within 0.4%")
   void soDoesACutOfOnePair() throws IOException {
     List<String> banks = List.of("a");
     LocalLedger ledger = ledger(banks, 0);
@@ -129,6 +127,19 @@ class DisclosureTest extends Rounds {
             .attempt(new Switchboard(), _ -> 1);
     double cut = Outcome.decode(result.hub().outcome()).clusters().getFirst().cut();
     assertEquals(1, cut / WeightCode.round(1100), 0.005);
+  }
+
+  @Test
+  void soDoesTheInsideOfAClusterOfOnePair() throws IOException {
+    List<String> banks = List.of("a");
+    LocalLedger ledger = ledger(banks, 0);
+    ledger.add("a", "x", "a", "y", "1100");
+    RoundSpec spec = new RoundSpec(1, 1, 0.1, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
+    Result result =
+        new InProcessRound(spec, List.of(ledger.cut()), _ -> Progress.NONE)
+            .attempt(new Switchboard(), _ -> 1);
+    double volume = Outcome.decode(result.hub().outcome()).clusters().getFirst().volume();
+    assertEquals(2, volume / WeightCode.round(1100), 0.01);
   }
 
   @Test

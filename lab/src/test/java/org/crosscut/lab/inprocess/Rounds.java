@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
@@ -49,21 +51,38 @@ abstract class Rounds {
     ledgers.forEach(LocalLedger::close);
   }
 
+  /** One of a bank's, which it rounds coarsely if it has only one pair. */
+  private record Sum(int bank, int cluster, boolean isCut) {}
+
   static void assertTableIsTrue(Dataset data, Result result) {
     int[] label = labels(data, result);
     List<Cluster> table = Outcome.decode(result.hub().outcome()).clusters();
     double[] volume = new double[table.size()];
     double[] cut = new double[table.size()];
+    Map<Sum, Map<Long, Double>> weights = new HashMap<>();
+    byte[] bank = data.bankOf();
     for (int chunk = 0; chunk < data.chunks(); chunk++) {
       data.transfers(
           chunk,
           (payer, payee, amount) -> {
+            int first = bank[payer] == bank[payee] ? Math.min(payer, payee) : payer;
+            long pair = (long) first << Integer.SIZE | (payer + payee - first);
             for (int end : payer == payee ? new int[0] : new int[] {payer, payee}) {
-              volume[label[end]] += amount;
-              cut[label[end]] += label[payer] == label[payee] ? 0 : amount;
+              weights
+                  .computeIfAbsent(
+                      new Sum(bank[payer], label[end], label[payer] != label[payee]),
+                      _ -> new HashMap<>())
+                  .merge(pair, amount, Double::sum);
             }
           });
     }
+    int k = Outcome.decode(result.hub().outcome()).k();
+    weights.forEach((sum, byPair) -> {
+      double weight = byPair.values().stream().mapToDouble(Double::doubleValue).sum();
+      if (byPair.size() == 1 && sum.cluster < k) weight = WeightCode.round((float) weight);
+      volume[sum.cluster] += weight;
+      cut[sum.cluster] += sum.isCut ? weight : 0;
+    });
     for (Cluster row : table) {
       int c = row.cluster();
       double rest =

@@ -20,7 +20,8 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * </pre>
  *
  * <p>A bank's sums are off by at most 0.37%, and this format rounds their totals by 0.07% more, so
- * a conductance, the ratio of two of them, is within 0.9% of the snapshot's.
+ * a conductance, the ratio of two of them, is within 0.9% of the snapshot's. A bank's sum of one
+ * pair is off by up to 9.1%.
  */
 public final class ClusterTable extends AbstractList<Cluster> {
   static final LogScale SCALE = new LogScale(512);

@@ -122,8 +122,7 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
         int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
         int[] idOfRow = Tables.select(ids, labels.byRow());
         post.tellHub(
-            ClusterSums.TOPIC,
-            () -> sums.ofClusters(post.spec().k(), ids, idOfRow).encode(ids.length));
+            ClusterSums.TOPIC, () -> sums.ofClusters(post.spec(), ids, idOfRow).encode(ids.length));
 
         progress.stage("rings");
         List<Member> members = table.label(idOfRow, candidateOfRow(list));

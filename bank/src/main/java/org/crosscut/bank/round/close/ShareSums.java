@@ -4,6 +4,7 @@ import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.stream.IntStream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Pool;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -11,6 +12,7 @@ import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.TallySums;
 
@@ -23,12 +25,13 @@ final class ShareSums {
   /** Added to a watched vertex's label, so that the pass learns both from one read. */
   private static final int WATCHED = Integer.MIN_VALUE;
 
-  private static final int A_LABEL = 3;
+  private static final int A_LABEL = 4;
+  private static final int PAIRS = 2;
 
   private final int own;
   private final Int2IntMap tallyOfVertex;
 
-  /** By label: its weight inside, its cut, and the number of pairs that begin in it. */
+  /** By label: its weight inside, its cut, and the number of pairs in each. */
   private final double[] sums;
 
   /** The pairs with a watched end. The first end is an own account. */
@@ -63,7 +66,7 @@ final class ShareSums {
     while (tile.next(Tile.ONCE)) {
       int size = tile.size();
       if ((lookUp(size, tile.near, label, near) | lookUp(size, tile.far, label, far)) < 0) {
-        setWatchedAside(tile, near, far, out);
+        sums[PAIRS] -= setWatchedAside(tile, near, far, out);
       }
       addAll(size, near, far, tile.weight, sums);
     }
@@ -85,7 +88,9 @@ final class ShareSums {
     return bits;
   }
 
-  private static void setWatchedAside(Tile tile, int[] near, int[] far, ByteWriter out) {
+  /** Leaves so many pairs of no weight inside label 0 in their places. */
+  private static int setWatchedAside(Tile tile, int[] near, int[] far, ByteWriter out) {
+    int count = 0;
     for (int i = 0; i < tile.size(); i++) {
       if ((near[i] | far[i]) < 0) {
         out.writeBoolean(true).writeInt(tile.near[i]).writeInt(tile.far[i]);
@@ -93,8 +98,10 @@ final class ShareSums {
         near[i] = 0;
         far[i] = 0;
         tile.weight[i] = 0;
+        count++;
       }
     }
+    return count;
   }
 
   private static void addAll(int size, int[] near, int[] far, float[] weight, double[] sums) {
@@ -107,7 +114,8 @@ final class ShareSums {
   private static void add(double[] sums, int one, int other, float weight) {
     int differ = -(one ^ other) >>> 31;
     sums[A_LABEL * one + differ] += weight;
-    sums[A_LABEL * one + 2]++;
+    sums[A_LABEL * one + PAIRS + differ]++;
+    sums[A_LABEL * other + PAIRS + 1] += differ;
     sums[A_LABEL * other + 1] += Float.intBitsToFloat(Float.floatToRawIntBits(weight) & -differ);
   }
 
@@ -122,7 +130,7 @@ final class ShareSums {
   }
 
   /** {@code ids} gives each label's published id, and {@code idOfRow} each row's. */
-  ClusterSums ofClusters(int k, int[] ids, int[] idOfRow) {
+  ClusterSums ofClusters(RoundSpec spec, int[] ids, int[] idOfRow) {
     int[] accounts = new int[ids.length];
     double[] inside = new double[ids.length];
     double[] cut = new double[ids.length];
@@ -133,13 +141,22 @@ final class ShareSums {
       inside[ids[label]] = sums[A_LABEL * label];
       cut[ids[label]] = sums[A_LABEL * label + 1];
     }
-    int[] ofOnePair =
-        IntStream.range(k, ids.length)
-            .filter(island -> sums[A_LABEL * island + 2] == 1)
-            .map(island -> ids[island])
-            .toArray();
-    blurInPlace(ofOnePair, inside);
-    return ClusterSums.ofAll(accounts, inside, cut);
+    blurInPlace(ofOnePair(ids, spec.k(), ids.length, 0), inside);
+    // A hub at an earlier level would hold a coarse cut to the tolerance of a fine one.
+    int clusters = spec.level() < Levels.FOURTH ? 0 : spec.k();
+    for (int id : ofOnePair(ids, 0, clusters, 0)) blurInPlace(new int[] {id}, inside);
+    int[] coarseCuts = ofOnePair(ids, 0, clusters, 1);
+    for (int id : coarseCuts) blurInPlace(new int[] {id}, cut);
+    return ClusterSums.ofAll(accounts, inside, cut).withCoarseCuts(coarseCuts);
+  }
+
+  /** The ids, ascending, of those of some labels whose inside (0) or cut (1) is a single pair. */
+  private int[] ofOnePair(int[] ids, int from, int to, int field) {
+    return IntStream.range(from, to)
+        .filter(label -> sums[A_LABEL * label + PAIRS + field] == 1)
+        .map(label -> ids[label])
+        .sorted()
+        .toArray();
   }
 
   /**
