@@ -42,11 +42,13 @@ import org.crosscut.site.NodeConfig.Policy;
 import org.crosscut.testing.Trees;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
  * What a release stored opens, whole, today. Each archive was made by its release, with an audit
- * and, before 0.4, three banks of one node.
+ * and, but for 0.4, three banks of one node.
  *
  * <pre>
  * data/NODE/   each node's data folder
@@ -145,7 +147,7 @@ class ReleasedDataTest {
       assertTrue(
           Tasks.await(PATIENCE, () -> !scene.client().hub().send(open).text().contains("running")));
       String ended = scene.client().hub().send(open).text();
-      assertTrue(ended.contains("were down until it was overdue"), ended);
+      assertTrue(ended.contains("the round is at level 1"), ended);
       assertNextRoundHoldsAll(zip, scene);
 
       // Each voter has converted for itself, and starts on its own checkpoint.
@@ -166,6 +168,26 @@ class ReleasedDataTest {
           1200 + owned + 10 + owned,
           Objects.requireNonNull(windowed.cuts().get("bank0")).transfers());
       assertTheAdviceWorks(scene);
+    }
+  }
+
+  /**
+   * One load and one round are in its checkpoints. Two loads and a round are only in its logs. The
+   * nodes were killed. The file that ties a folder to its cluster's keys is left out.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0", "0.6.0"})
+  void idsAndKeysOfAReleaseWithLevelsAreAllThere(String release) throws IOException {
+    try (FileSystem zip = archive(release);
+        Scene scene = new Scene(SPEC)) {
+      startOn(zip, scene, SPEC);
+      assertExportsAsBefore(zip, scene, 2);
+      assertKeysGetTheirReplies(zip, scene);
+      try (Ingest again = Ingest.check(input(zip, scene, "night1"), "", Reporter.SILENT)) {
+        assertEquals(0, again.send(scene.client()).added());
+      }
+
+      assertNextRoundHoldsAll(zip, scene);
     }
   }
 
