@@ -1,5 +1,6 @@
 package org.crosscut.webtest;
 
+import org.crosscut.base.Levels;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -30,18 +31,21 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
-/** Several analysts work at north, while rings change and banks come and go. */
+/** Several analysts work at north, while rings change, banks come and go, and its level rises. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AnalystsTest {
   private static final int NIGHTS = 10;
   private static final int OPEN_TABS = 12;
+  private static final String WATCHLIST = "/v1/watchlist";
+  private static final int FIRST_NIGHT_AT_LEVEL_FOUR = 6;
+  private static final List<String> CUSTOMERS = List.of("w0", "w1", "raced");
 
-  private final RingScene scene = new RingScene();
+  private final RingScene scene = new RingScene(true);
   private final Caller north = scene.at("north");
   private final Random random = new Random(Long.getLong("seed", 1));
 
-  /** By lead, account or case, the confirmed notes that nobody has knowingly removed. */
+  /** By lead or account, the confirmed notes. Only at level 3 can one be removed, knowingly. */
   private final Map<String, Set<String>> standing = new HashMap<>();
 
   /** By id and clustering, as in {@code R1-1@3}. */
@@ -50,10 +54,10 @@ class AnalystsTest {
   private final List<Tab> tabs = new ArrayList<>();
   private final Set<Integer> statuses = new HashSet<>();
   private int notes;
+  private boolean keepsAll;
 
-  /** A page as somebody read it once. */
-  private record Tab(
-      String subject, String page, List<String> buttons, String tag, Set<String> seen) {}
+  /** A page as somebody read it once. {@code subject} is the path of the notes that it adds to. */
+  private record Tab(String page, String subject, List<String> buttons, String tag, List<String> seen) {}
 
   @AfterAll
   void stop() {
@@ -65,11 +69,19 @@ class AnalystsTest {
   void noNoteVanishesUnseenAndEveryPastAddsUp() {
     List<List<String>> rings =
         new ArrayList<>(Stream.generate(() -> scene.accounts(7)).limit(5).toList());
+    scene.save(
+        "north",
+        Published.batch(
+            "customers",
+            CUSTOMERS.stream().map("north,%s,south,grocer,10"::formatted).toArray(String[]::new)));
+    assertEquals(Levels.GUARDS, scene.levelOf("north"));
     List<String> dormant = rings.getFirst();
     for (int night = 1; night <= NIGHTS; night++) {
       if (night == 2) rings.remove(dormant);
       if (night == 3) scene.admit("east");
       if (night == 5) scene.leave("west");
+      if (night == FIRST_NIGHT_AT_LEVEL_FOUR) scene.releaseLevel("north");
+      keepsAll = night >= FIRST_NIGHT_AT_LEVEL_FOUR;
       if (night > 1) change(rings);
       if (night == 8) rings.add(dormant);
       List<String> ids = checkPasts(scene.night(rings));
@@ -78,6 +90,7 @@ class AnalystsTest {
         press(tabs.get(random.nextInt(tabs.size())));
       }
     }
+    standing.forEach((subject, all) -> assertEquals(all, Set.copyOf(notesIn(north.get(subject)))));
     assertTrue(statuses.containsAll(Set.of(200, 409, 412, 428)), statuses.toString());
   }
 
@@ -126,67 +139,67 @@ class AnalystsTest {
 
   private void openOne(long clustering, String id) {
     if (random.nextInt(4) == 0) {
-      String query = "?account=a" + random.nextInt(2);
-      open("watchlist", "/v1/watchlist", "/add" + query, "/remove" + query);
-    } else {
+      String account = CUSTOMERS.get(random.nextInt(2));
+      String own = LATEST + "/accounts/" + account;
       open(
-          id,
-          "/v1/clusterings/" + clustering + "/candidates/" + id,
-          "/dismiss",
-          "/dismiss",
-          "/restore",
-          "/pin");
+          random.nextBoolean() ? own : WATCHLIST,
+          own,
+          WATCHLIST + "/add?account=" + account,
+          WATCHLIST + "/remove?account=" + account);
+    } else {
+      String lead = "/v1/clusterings/" + clustering + "/candidates/" + id;
+      String own = "/v1/leads/" + id + "/notes";
+      open(lead, own, lead + "/dismiss", lead + "/dismiss", lead + "/restore", lead + "/pin");
     }
   }
 
-  private void open(String subject, String page, String... buttons) {
+  private void open(String page, String subject, String... buttons) {
     Reply reply = north.expect(200, page);
-    tabs.add(
-        new Tab(
-            subject,
-            page,
-            List.of(buttons),
-            reply.headers().firstValue("ETag").orElse(""),
-            notesIn(reply)));
+    String tag = reply.headers().firstValue("ETag").orElseThrow();
+    tabs.add(new Tab(page, subject, List.of(buttons), tag, notesIn(reply)));
     if (tabs.size() > OPEN_TABS) tabs.remove(random.nextInt(OPEN_TABS));
   }
 
   private void press(Tab tab) {
     Reply page = north.get(tab.page);
-    if (page.status() == 404 && !tab.page.startsWith("/v1/cases")) return;
+    if (page.status() == 404) return;
     Set<String> before = standing.getOrDefault(tab.subject, Set.of());
-    assertEquals(before, notesIn(page), tab.page);
+    assertEquals(before, Set.copyOf(notesIn(north.get(tab.subject))), tab.subject);
+    boolean isWhole = tab.page.equals(WATCHLIST);
+    assertTrue(isWhole || notesIn(page).containsAll(before), tab.page);
 
     String button = tab.buttons.get(random.nextInt(tab.buttons.size()));
     String note = "note " + notes++;
-    Request call = Request.postJson(tab.page + button, Map.of("note", note));
+    Request call = Request.postJson(button, Map.of("note", note));
     boolean isBlind = random.nextInt(5) == 0;
     // Some colleagues share a token.
     Caller analyst = random.nextBoolean() ? north : scene.as("north", "analysis");
     Reply reply = analyst.ask(isBlind ? call : call.withHeader("If-Match", tab.tag));
     statuses.add(reply.status());
 
-    Set<String> after = notesIn(north.get(tab.page));
+    Set<String> after = Set.copyOf(notesIn(north.get(tab.subject)));
     boolean isDone = reply.status() == 200;
     for (String old : before) {
       assertTrue(
-          after.contains(old) || (isDone && !isBlind && tab.seen.contains(old)),
-          call.path() + " erased " + old);
+          after.contains(old) || (!keepsAll && isDone && !isBlind && tab.seen.contains(old)),
+          button + " erased " + old);
     }
-    assertEquals(isDone && button.matches("/dismiss|/add.*"), after.contains(note));
-    if (!isBlind && tab.seen.equals(before) && !button.equals("/pin"))
+    boolean undoes = button.matches(".*/(restore|unpin|remove.*)");
+    assertEquals(isDone && (!undoes || (keepsAll && !before.isEmpty())), after.contains(note));
+    boolean isCurrent = tab.seen.equals(notesIn(page));
+    if (!isBlind && isCurrent && (keepsAll || !button.endsWith("/pin"))) {
       assertTrue(isDone, reply.text());
+    }
+    if (!isBlind && !isCurrent && !isWhole) assertEquals(before, after, button + " passed a note");
     standing.put(tab.subject, after);
-    if (isDone && button.equals("/pin")) {
-      String name = reply.json().path("name").asString();
-      assertEquals(Set.of(), standing.getOrDefault(name, Set.of()));
-      standing.put(name, Set.of(note));
-      open(name, "/v1/cases/" + name, "/unpin");
+    if (isDone && button.endsWith("/pin")) {
+      String path = "/v1/cases/" + reply.json().path("name").asString();
+      open(path, tab.subject, path + "/unpin");
     }
   }
 
-  private static Set<String> notesIn(Reply reply) {
-    return Set.copyOf(reply.json().findValuesAsString("note"));
+  private static List<String> notesIn(Reply reply) {
+    return reply.json().findValuesAsString("note").stream().distinct().toList();
   }
 
   @Test
@@ -254,10 +267,11 @@ class AnalystsTest {
     assertThat(browser.button("Cancel")).isFocused();
     browser.photograph("conflict");
     browser.button("Dismiss all the same").click();
-    assertThat(browser.card("Decisions")).containsText("Dismissed: a family");
+    assertThat(browser.card("Decisions").locator("li"))
+        .containsText(new String[] {"Dismissed: cleared under file 4711", "Dismissed: a family"});
 
     north.expect(200, north.afterReading(lead, lead + "/dismiss", Map.of("note", "no family")));
-    assertThat(browser.card("Decisions")).containsText("Dismissed: no family");
+    assertThat(browser.card("Decisions")).containsText("Dismissed by operator: no family");
   }
 
   @Test

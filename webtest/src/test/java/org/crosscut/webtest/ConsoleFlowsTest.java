@@ -166,19 +166,25 @@ class ConsoleFlowsTest {
       browser.page().keyboard().press("Escape");
       assertThat(browser.button("Dismiss")).isFocused();
       answer(browser, "Pin as a case");
-      assertThat(browser.link("F1-1@1")).isFocused();
+      assertThat(browser.link("F1-1@1")).isVisible();
+      assertThat(browser.button("Pin as a case")).isFocused();
       answer(browser, "Dismiss");
-      assertThat(browser.button("Restore")).isFocused();
       assertThat(browser.card("Decisions")).containsText("Dismissed: " + NOTE);
+      assertThat(browser.button("Dismiss")).isFocused();
       browser.link("Next").click();
       browser.awaitHeading("Flow F1-2");
 
       browser.open("#/candidates/" + ring, "Candidate 1");
       answer(browser, "Pin as a case");
-      assertThat(browser.link(ring + "@1")).isFocused();
+      assertThat(browser.link(ring + "@1")).isVisible();
+      assertThat(browser.button("Pin as a case")).isFocused();
       answer(browser, "Dismiss");
+      assertThat(browser.button("Restore")).isEnabled();
       browser.button("Restore").press("Enter");
-      assertThat(browser.button("Dismiss")).isFocused();
+      browser.page().keyboard().press("Shift+Tab");
+      browser.page().keyboard().press("Enter");
+      assertThat(browser.card("Decisions")).containsText("Restored");
+      assertThat(browser.button("Restore")).isFocused();
 
       browser.page().keyboard().press("/");
       browser.awaitHeading("Find an account");

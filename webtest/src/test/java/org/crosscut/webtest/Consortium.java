@@ -1,5 +1,11 @@
 package org.crosscut.webtest;
 
+import org.crosscut.base.Levels;
+import org.crosscut.site.level.Raiser;
+import org.crosscut.client.Folders;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -37,6 +43,30 @@ class Consortium implements AutoCloseable {
 
   final LocalCluster cluster() {
     return temporary.cluster();
+  }
+
+  /** Begins a new cluster anew, with one site held at the oldest level. */
+  final void holdAtOldestLevel(String site, ClusterSpec spec) {
+    cluster().down();
+    try {
+      for (String node : cluster().nodes()) {
+        Folders.delete(cluster().data(node));
+        if (!node.startsWith(site + "-")) continue;
+        Files.createFile(Files.createDirectories(cluster().data(node)).resolve(Raiser.HOLD_FILE));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
+  }
+
+  final int levelOf(String site) {
+    return at(site).json("/v1/status").requiredAt("/level/site").asInt();
+  }
+
+  final void releaseLevel(String site) {
+    at(site).ask(Request.postJson("/v1/level/release", Map.of())).orFail();
+    await("the level has risen", () -> levelOf(site) == Levels.OFFERED.newest());
   }
 
   final Description description() {

@@ -58,6 +58,7 @@ record Description(JsonNode document) {
       String filled =
           path.replaceAll("\\{(id|rank|cluster)}", "1")
               .replace("{case}", Published.CASE)
+              .replace("{lead}", "F1-1")
               .replace("{file}", "main.js")
               .replace("{source}", Published.SOURCE)
               .replace("{account}", "007");

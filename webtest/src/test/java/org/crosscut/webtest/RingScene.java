@@ -16,6 +16,17 @@ import org.crosscut.site.NodeConfig.Policy;
 final class RingScene extends Consortium {
   private static final List<String> FIRST = List.of("north", "south", "west");
   private static final ClusterSpec SMALL = ClusterSpec.of(FIRST, 1);
+  private static final ClusterSpec SPEC =
+      new ClusterSpec(
+          FIRST,
+          SMALL.bank(),
+          SMALL.hub(),
+          0,
+          false,
+          false,
+          new Policy(3, Weighting.AMOUNT, null, null),
+          true,
+          Set.of());
 
   private final List<String> banks = new ArrayList<>(FIRST);
   private Set<String> pairs = Set.of();
@@ -23,17 +34,12 @@ final class RingScene extends Consortium {
   private int accounts;
 
   RingScene() {
-    super(
-        new ClusterSpec(
-            FIRST,
-            SMALL.bank(),
-            SMALL.hub(),
-            0,
-            false,
-            false,
-            new Policy(3, Weighting.AMOUNT, null, null),
-            true,
-            Set.of()));
+    this(false);
+  }
+
+  RingScene(boolean holdsNorth) {
+    super(SPEC);
+    if (holdsNorth) holdAtOldestLevel("north", SPEC);
     pay(IntStream.range(0, 150).mapToObj("south,buyer%d,south,grocer,10"::formatted).toList());
   }
 

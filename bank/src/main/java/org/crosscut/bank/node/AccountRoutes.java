@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.site.http.Remark;
+import org.crosscut.site.http.Notes;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +32,8 @@ final class AccountRoutes {
       @Nullable String ring,
       @Nullable List<String> flows,
       @Nullable Boolean watched,
-      @Nullable Note watch) {}
+      @Nullable Note watch,
+      @Nullable List<Remark> notes) {}
 
   private final String bank;
   private final FileStore files;
@@ -100,8 +103,9 @@ final class AccountRoutes {
     Optional<Integer> rank = outcome.flatMap(found -> found.rankOf(label.candidate()));
     String ring = rank.flatMap(r -> outcome.orElseThrow().trail(r)).map(Trail::id).orElse(null);
     String id = Ids.canonical(label.account());
+    Notes notes = desk.notesOnAccount(id);
+    notes.show(request);
     Note watch = desk.watchOn(id);
-    DeskRoutes.notesOn(id, watch).show(request);
     Api.json(
         request,
         new Account(
@@ -112,7 +116,8 @@ final class AccountRoutes {
             ring,
             flows.idsWith(label.account(), picked.clustering()),
             watch != null ? true : null,
-            watch));
+            watch,
+            notes.ifAny()));
   }
 
   private void pseudonyms(Context request) {

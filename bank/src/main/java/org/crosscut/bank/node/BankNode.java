@@ -61,7 +61,7 @@ public final class BankNode {
       Api api = new Api(voter, servedClusterings);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
-      Decisions decisions = new Decisions(voter);
+      Decisions decisions = new Decisions(voter, role.desk());
       CaseRoutes cases =
           new CaseRoutes(voter, servedClusterings, role.pins(), role.desk(), decisions);
       cases.add(api);
@@ -69,7 +69,8 @@ public final class BankNode {
           new FlowEvidenceRoutes(config.site(), flowFiles, servedClusterings, role.desk());
       flows.add(api, cases);
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
-      new DeskRoutes(voter, servedClusterings, role.desk(), decisions, flows).add(api);
+      new DeskRoutes(servedClusterings, role.desk(), decisions).add(api);
+      new WatchRoutes(voter, role.desk(), decisions, flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
 
       intake.beforeRefusing(() -> catchUp(voter));

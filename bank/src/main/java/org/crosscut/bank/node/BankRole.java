@@ -71,8 +71,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final Positions positions = new Positions();
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
-  private final Desk desk = new Desk();
   private final Pins pins = new Pins();
+  private final Desk desk = new Desk(pins);
   private @Nullable Briefed briefed;
   private volatile IntSupplier windowDays = () -> 0;
 

@@ -1,5 +1,9 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.site.http.Dismissals.Lead;
+import org.crosscut.site.http.Remark.Deed;
+import org.crosscut.site.http.Remark;
+import org.crosscut.site.http.Notes;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
@@ -35,7 +39,7 @@ record CaseRoutes(
   private static final long ROW_BYTES = 3000;
 
   /** What a request to pin names: two replies of one clustering. */
-  record Subject(Picked picked, Object listing, Object evidence) {}
+  record Subject(Picked picked, Lead lead, Object listing, Object evidence) {}
 
   private record Row(
       String name, String id, long clustering, Note pinned, @JsonRawValue String listing) {
@@ -51,7 +55,7 @@ record CaseRoutes(
 
   private record Page(int limit, int total, List<Row> cases) {}
 
-  private record Whole(String name, @JsonUnwrapped PinnedCase rest, List<String> watched) {}
+  private record Whole(String name, @JsonUnwrapped PinnedCase rest, List<String> watched, List<Remark> notes) {}
 
   void add(Api api) {
     api.get("/v1/cases", Api.ANALYSIS, this::page);
@@ -65,21 +69,19 @@ record CaseRoutes(
   /** Lets what is under the path be pinned. */
   void addPin(Api api, String path, Function<Context, Subject> subject) {
     api.post(
-        path + "/pin", Api.ANALYSIS, Action.PIN, r -> pin(r, DeskRoutes.note(r), subject.apply(r)));
+        path + "/pin", Api.ANALYSIS, Action.PIN, r -> pin(r, Decisions.note(r, Deed.PIN), subject.apply(r)));
   }
 
   private void pin(Context request, Note note, Subject subject) {
     Picked picked = subject.picked;
-    JsonNode listing = Json.MAPPER.valueToTree(subject.listing);
-    if (!listing.has("id")) throw DeskRoutes.noIds();
     PinnedCase asked =
         new PinnedCase(
-            listing.path("id").asString(),
+            subject.lead.id(),
             picked.id(),
             picked.manifest().requestedAt(),
             picked.banks(),
             note,
-            listing,
+            Json.MAPPER.valueToTree(subject.listing),
             Json.MAPPER.getNodeFactory().pojoNode(subject.evidence));
     byte[] json = Json.write(asked);
     if (json.length > Pins.MOST_BYTES_A_CASE) {
@@ -88,18 +90,33 @@ record CaseRoutes(
           "its evidence is over the %d MiB that a case may have; download it instead"
               .formatted(Pins.MOST_BYTES_A_CASE >> 20));
     }
-    decisions.make(() -> Optional.of(Pins.pinning(asked.name(), json)));
-    PinnedCase kept = pins.cover(asked.name()).orElseThrow(CaseRoutes::full);
-    Note first = kept.pinned();
-    if (!note.repeats(first)) {
-      throw kept.notes()
-          .refusal(
-              request,
-              409,
-              "%s has already pinned %s, with another note".formatted(first.by(), kept.name()));
+    String name = asked.name();
+    Step step = Step.onCase(Deed.PIN, asked.id(), picked.id(), note);
+    Decisions.Look look =
+        () -> {
+          PinnedCase old = pins.cover(name).orElse(null);
+          if (old == null && !pins.hasRoomFor(json.length)) throw full();
+          // A pin may be sent with the tag of the lead, or with that of an earlier reply to one.
+          Notes ofCase = notesOn(asked);
+          return new Decisions.Scene(
+              ofCase.areNamedBy(request) ? ofCase : desk.standing(subject.lead).all(),
+              old == null ? null : old.pinned(),
+              old == null ? Pins.pinning(name, json) : new byte[0]);
+        };
+    decisions.make(request, step, look);
+    PinnedCase kept = pins.cover(name).orElseThrow(CaseRoutes::full);
+    Notes notes = notesOn(kept);
+    // An entry of level 3 that comes second does not say so.
+    if (notes.remarks().stream().noneMatch(one -> note.repeats(one.note()))) {
+      throw Decisions.pinnedAlready(request, step, notes, kept.pinned());
     }
-    kept.notes().show(request);
+    notes.show(request);
     Api.json(request, new Row(kept));
+  }
+
+  /** A case has its lead's notes, also those made since it was pinned. */
+  private Notes notesOn(PinnedCase one) {
+    return new Notes(one.name(), desk.remarksOn(one.id(), one.absorbed()));
   }
 
   private static ApiError full() {
@@ -111,22 +128,26 @@ record CaseRoutes(
 
   private void unpin(Context request) {
     String name = request.pathParam("case").toUpperCase(Locale.ROOT);
-    decisions.make(() -> {
-      // Taken first, it cannot be that of a later case than the one that is judged.
-      String digest = pins.digest(name);
-      PinnedCase gone = named(request, name, pins::cover);
-      gone.notes().requireSeen(request);
-      Api.json(request, new Row(gone));
-      return Optional.of(Pins.unpinning(name, digest));
-    });
+    Note note = Decisions.note(request, Deed.UNPIN);
+    voter.log().awaitCurrent();
+    PinnedCase first = named(request, name, pins::cover);
+    decisions.make(
+        request,
+        Step.onCase(Deed.UNPIN, first.id(), first.clustering(), note),
+        () -> {
+          // Taken first, it cannot be that of a later case than the one that is judged.
+          String digest = pins.digest(name);
+          PinnedCase gone = named(request, name, pins::cover);
+          Api.json(request, new Row(gone));
+          return new Decisions.Scene(notesOn(gone), gone.pinned(), Pins.unpinning(name, digest));
+        });
   }
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
     catchUp(request);
     String id = request.queryParam("of");
-    String start = id == null ? "" : id.toUpperCase(Locale.ROOT) + "@";
-    List<String> names = pins.names().stream().filter(name -> name.startsWith(start)).toList();
+    List<String> names = id == null ? pins.names() : pins.namesOf(id.toUpperCase(Locale.ROOT));
     List<Optional<Row>> asked =
         paging.rows(names.size(), i -> find(names.get(i), pins::cover).map(Row::new));
     List<Row> rows =
@@ -142,8 +163,9 @@ record CaseRoutes(
         found.evidence().findValuesAsString("account").stream()
             .filter(desk.watched()::contains)
             .toList();
-    found.notes().show(request);
-    Api.json(request, new Whole(found.name(), found, watched));
+    Notes notes = notesOn(found);
+    notes.show(request);
+    Api.json(request, new Whole(found.name(), found, watched, notes.remarks()));
   }
 
   private void csv(Context request, CaseTable table) {

@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.site.http.Dismissals.Lead;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import java.util.ArrayList;
@@ -85,8 +86,9 @@ final class FlowEvidenceRoutes {
     Picked picked = servedClusterings.pick(request);
     Evidence evidence = evidence(request, picked);
     FlowTable table = servedClusterings.flows(picked.clustering());
+    Lead lead = Lead.flow(table.trails().get(evidence.rank - 1));
     return new CaseRoutes.Subject(
-        picked, FlowRoutes.listing(picked, table, evidence.rank), evidence);
+        picked, lead, FlowRoutes.listing(picked, table, evidence.rank), evidence);
   }
 
   private void members(Context request) {

@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.site.http.Dismissals.Lead;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.javalin.http.Context;
@@ -185,8 +186,9 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     // A case has the candidate's own id and row, whichever id has led to it.
     Asked asked = asked(request, "");
     Outcome outcome = servedClusterings.outcome(asked.picked.clustering());
+    Lead lead = Lead.ring(outcome.trail(asked.rank).orElseThrow(DeskRoutes::noIds));
     return new CaseRoutes.Subject(
-        asked.picked, CandidateRoutes.listing(asked.picked, outcome, asked.rank), evidence(asked));
+        asked.picked, lead, CandidateRoutes.listing(asked.picked, outcome, asked.rank), evidence(asked));
   }
 
   private static Members evidence(Asked asked) {

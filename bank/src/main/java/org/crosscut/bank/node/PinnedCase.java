@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.List;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Dismissals.Note;
-import org.crosscut.site.http.Notes;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -51,8 +50,9 @@ record PinnedCase(
     return id + "@" + clustering;
   }
 
-  Notes notes() {
-    return new Notes(name(), List.of(pinned));
+  /** The ids that had merged into it. */
+  List<String> absorbed() {
+    return listing.path("absorbed").valueStream().map(JsonNode::asString).toList();
   }
 
   int rank() {

@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -10,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Room;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's {@linkplain PinnedCase pinned cases}, which are part of the state of its log. None ever
- * lapses: a pin that does not fit does nothing. Nor does a second pin replace the first one's note.
+ * lapses: a pin that does not fit does nothing. Nor does a second pin replace the first. From level
+ * 4 on, each entry comes inside one of the {@link Desk}, which keeps the notes.
  *
  * <pre>
  * Entry = 83:u8 Envelope("pin", 1, Pin)
@@ -77,11 +79,6 @@ final class Pins {
     return Packed.join(new byte[] {ENTRY}, Envelope.seal(PIN, 1, pin));
   }
 
-  static byte[] unpinning(String name) {
-    return pinning(name, new byte[0]);
-  }
-
-  /** Needs {@link Levels#GUARDS}. */
   static byte[] unpinning(String name, String digest) {
     byte[] pin = new ByteWriter().writeString(name).writeString(digest).toArray();
     return Packed.join(new byte[] {ENTRY}, Envelope.seal(PIN, GUARDED, pin));
@@ -106,9 +103,7 @@ final class Pins {
     if (json.length == 0) {
       OffHeap gone = cases.remove(name);
       if (gone != null) bytes -= gone.length();
-    } else if (!cases.containsKey(name)
-        && cases.size() < MOST_CASES
-        && bytes + json.length <= MOST_BYTES) {
+    } else if (!has(name) && hasRoomFor(json.length)) {
       cases.put(name, new OffHeap(json));
       bytes += json.length;
     }
@@ -118,6 +113,24 @@ final class Pins {
   /** The newest first. */
   synchronized List<String> names() {
     return new ArrayList<>(cases.sequencedKeySet().reversed());
+  }
+
+  /** Those of one lead, the newest first. */
+  List<String> namesOf(String id) {
+    return names().stream().filter(name -> name.startsWith(id + "@")).toList();
+  }
+
+  /** Of the leads that have a case. */
+  Set<String> ids() {
+    return names().stream().map(name -> name.split("@", 2)[0]).collect(Collectors.toSet());
+  }
+
+  synchronized boolean has(String name) {
+    return cases.containsKey(name);
+  }
+
+  synchronized boolean hasRoomFor(int caseBytes) {
+    return cases.size() < MOST_CASES && bytes + caseBytes <= MOST_BYTES;
   }
 
   Optional<PinnedCase> get(String name) {

@@ -6,5 +6,8 @@
  *
  * <p>{@code TransferRoutes} takes batches, and {@code SourceRoutes} their sources' profiles. {@code
  * LedgerMarks} compares the ledger with what the hub has witnessed under a {@code WatermarkSeal}.
+ *
+ * <p>{@code Decisions} judges and logs what analysts decide. The {@code Desk} applies it, with the
+ * notes in a {@code Notebook} and the evidence of cases in {@code Pins}.
  */
 package org.crosscut.bank.node;

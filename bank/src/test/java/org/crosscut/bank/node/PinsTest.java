@@ -27,7 +27,7 @@ class PinsTest {
     pins.apply(Pins.open(Pins.pinning("refused", new byte[bytes])));
     assertEquals(names(0, room), pins.names());
 
-    pins.apply(Pins.open(Pins.unpinning("c0")));
+    pins.apply(Pins.open(Pins.unpinning("c0", pins.digest("c0"))));
     pins.apply(Pins.open(Pins.pinning("c" + room, new byte[bytes])));
     assertEquals(names(1, room + 1), pins.names());
     pins.restore(null);

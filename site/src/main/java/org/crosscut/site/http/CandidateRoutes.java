@@ -107,6 +107,7 @@ public final class CandidateRoutes {
       @Nullable Long since,
       @JsonUnwrapped Row candidate,
       @Nullable List<Dismissals.Note> otherDismissals,
+      @Nullable List<Remark> notes,
       @Nullable List<String> splitInto) {}
 
   private final ServedClusterings servedClusterings;
@@ -256,7 +257,7 @@ public final class CandidateRoutes {
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     int rank = rank(request, outcome);
     Optional<Dismissals.Standing> standing =
-        outcome.trail(rank).map(trail -> dismissals.standing(trail.id(), trail));
+        outcome.trail(rank).map(Dismissals.Lead::ring).map(dismissals::standing);
     standing.ifPresent(notes -> notes.all().show(request));
     Row row = row(picked, outcome, rank, standing.map(Dismissals.Standing::dismissed).orElse(null));
     Api.json(
@@ -267,6 +268,7 @@ public final class CandidateRoutes {
             Summary.since(outcome),
             row,
             standing.map(Dismissals.Standing::others).orElse(null),
+            standing.map(notes -> notes.all().ifAny()).orElse(null),
             splitInto(outcome, rank)));
   }
 

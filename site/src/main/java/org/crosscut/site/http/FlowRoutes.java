@@ -54,7 +54,8 @@ public final class FlowRoutes {
       long clustering,
       boolean stale,
       @JsonUnwrapped Row flow,
-      @Nullable List<Dismissals.Note> otherDismissals) {}
+      @Nullable List<Dismissals.Note> otherDismissals,
+      @Nullable List<Remark> notes) {}
 
   private final ServedClusterings servedClusterings;
   private final Dismissals dismissals;
@@ -145,10 +146,10 @@ public final class FlowRoutes {
     FlowTable table = servedClusterings.flows(picked.clustering());
     int rank = rank(request, servedClusterings, picked);
     Dismissals.Standing standing =
-        dismissals.standing(table.id(rank), table.trails().get(rank - 1));
+        dismissals.standing(Dismissals.Lead.flow(table.trails().get(rank - 1)));
     standing.all().show(request);
     Row row = row(table, picked.banks(), rank, standing.dismissed());
-    Api.json(request, new One(picked.id(), picked.stale(), row, standing.others()));
+    Api.json(request, new One(picked.id(), picked.stale(), row, standing.others(), standing.all().ifAny()));
   }
 
   private Dismissals.@Nullable Note noteOn(FlowTable table, int rank) {

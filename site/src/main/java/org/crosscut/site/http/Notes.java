@@ -1,5 +1,6 @@
 package org.crosscut.site.http;
 
+import org.jspecify.annotations.Nullable;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,10 +9,13 @@ import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Dismissals.Note;
 
 /**
- * The notes that stand on a lead, an account or a case. A reply that shows them has their {@code
- * ETag}, and a call that would erase one must send that as {@code If-Match}.
+ * The notes on a lead, an account or a case, the oldest first. A reply that shows them has their
+ * {@code ETag}, and a decision that overrules another must send that as {@code If-Match}.
  */
-public record Notes(String subject, List<Note> notes) {
+public record Notes(String subject, List<Remark> remarks) {
+  /** For a caller that has been shown no notes: it holds if there are none. */
+  private static final String NO_NOTES = "\"none\"";
+
   private static final int TAG_CHARS = 32;
 
   /** A refusal whose reply shows the notes. They are no part of its message, which is audited. */
@@ -19,17 +23,26 @@ public record Notes(String subject, List<Note> notes) {
     private static final long serialVersionUID = 1;
 
     final int status;
-    final transient List<Note> notes;
+    final transient List<Remark> notes;
 
-    private Unseen(int status, String detail, List<Note> notes) {
+    private Unseen(int status, String detail, List<Remark> notes) {
       super(detail, null, false, false);
       this.status = status;
       this.notes = notes;
     }
   }
 
+  /** As release 0.6 hashed it, so that its voters take a tag of the same notes. */
+  private record Tagged(String subject, List<Note> notes) {}
+
   public String tag() {
-    return '"' + Sha256.hexOf(Json.write(this)).substring(0, TAG_CHARS) + '"';
+    Tagged tagged = new Tagged(subject, remarks.stream().map(Remark::note).toList());
+    return '"' + Sha256.hexOf(Json.write(tagged)).substring(0, TAG_CHARS) + '"';
+  }
+
+  /** For a field of a reply. */
+  public @Nullable List<Remark> ifAny() {
+    return remarks.isEmpty() ? null : remarks;
   }
 
   /** For a reply that shows them. */
@@ -39,11 +52,19 @@ public record Notes(String subject, List<Note> notes) {
 
   /** Whether the request says that its caller has seen just these. */
   public boolean areSeenBy(Context request) {
+    return areNamedBy(request)
+        || matches(request, remarks.isEmpty() ? List.of("*", NO_NOTES) : List.of("*"));
+  }
+
+  /** The same, by their own tag. A proxy that compresses a reply makes that weak. */
+  public boolean areNamedBy(Context request) {
+    return matches(request, List.of(tag(), "W/" + tag()));
+  }
+
+  private static boolean matches(Context request, List<String> accepted) {
     String tags = request.header("If-Match");
-    // A proxy that compresses a reply makes its tag weak.
-    List<String> matching = List.of("*", tag(), "W/" + tag());
     return tags != null
-        && Stream.of(tags.split(",")).map(String::strip).anyMatch(matching::contains);
+        && Stream.of(tags.split(",")).map(String::strip).anyMatch(accepted::contains);
   }
 
   /** Refuses a removal, unless its caller has seen these. */
@@ -52,12 +73,12 @@ public record Notes(String subject, List<Note> notes) {
       throw refusal(
           request,
           428,
-          "this would delete a note; read it, and send the ETag of that reply as If-Match");
+          "this would undo a decision; read its notes, and send the ETag of that reply as If-Match");
     }
     requireUnchanged(request);
   }
 
-  /** The same for a new note that would take an old one's place. */
+  /** The same for a decision that somebody has made already. */
   public void requireSeenToReplace(Context request, Note old) {
     if (request.header("If-Match") == null) {
       throw refusal(request, 409, old.by() + " has already done this, with another note");
@@ -74,6 +95,6 @@ public record Notes(String subject, List<Note> notes) {
 
   public Unseen refusal(Context request, int status, String detail) {
     show(request);
-    return new Unseen(status, detail, notes);
+    return new Unseen(status, detail, remarks);
   }
 }

@@ -9,7 +9,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.Json;
 
 /** An error reply. */
-record Problem(int status, String detail, List<Dismissals.Note> notes) {
+record Problem(int status, String detail, List<Remark> notes) {
   static final int UNEXPECTED = 500;
 
   Problem(int status, String detail) {

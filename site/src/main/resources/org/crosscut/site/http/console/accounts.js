@@ -4,6 +4,7 @@ import { findInClustering } from './api.js';
 import { candidateLink, clusterLink, flowLinks } from './columns.js';
 import { markWatched, watchControl } from './decisions.js';
 import { el, fill } from './dom.js';
+import { noteList } from './notes.js';
 import { accountId, card, empty, heading, note, oneFieldForm } from './parts.js';
 import { fitTables, table } from './table.js';
 
@@ -60,6 +61,7 @@ function resultsOf(view) {
   const flows = ({ manifest, label }) =>
     label && (label.flows ? flowLinks(manifest.id, label.flows) : note('none'));
   const where = { title: 'In clustering', numeric: true, cell: (row) => String(row.manifest.id) };
+  const notes = { title: 'Notes', cell: ({ label }) => noteList(label?.notes) };
   const areAllHere = lookUps.every((row) => row.manifest.id === view.manifest.id);
   return table(
     [
@@ -68,7 +70,8 @@ function resultsOf(view) {
       { title: 'Cluster', cell: cluster },
       { title: 'Ring candidate', cell: candidate },
       { title: 'Flows', cell: flows },
-      { title: 'Watchlist', cell: (row) => row.label && watchControl(row.account) },
+      ...(lookUps.some(({ label }) => label?.notes) ? [notes] : []),
+      { title: 'Watchlist', cell: ({ account, label }) => watchControl(account, label?.etag) },
     ],
     lookUps,
   );

@@ -81,9 +81,8 @@ export async function candidatePage(view) {
   const lasting = candidate.id && `candidates/${candidate.id}`;
   view.sameInNewer ??= lasting;
   const mergedId = asked === candidate.id ? null : asked;
-  const [pager, bar, own] = await Promise.all([
+  const [pager, own] = await Promise.all([
     neighbours(view, 'candidates', listOf(view), candidate),
-    decisions(view, 'candidates', candidate),
     evidence(view, candidate, mergedId),
   ]);
   const nonMembers = ['Non-members', roundedSum(candidate.non_members), 'paid and received'];
@@ -95,7 +94,7 @@ export async function candidatePage(view) {
       candidate.id && ['Its lasting id is ', link(href(lasting), candidate.id), '.'],
     ),
     mergedId && mergeNotice(mergedId, unlisted, candidate, clusterings),
-    bar,
+    decisions(view, 'candidates', candidate),
     figures(
       ['Score', amount(candidate.score), 'what it is ranked by'],
       ...groupFigures(candidate),

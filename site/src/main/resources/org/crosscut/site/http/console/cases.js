@@ -4,13 +4,15 @@ import { href, isRingId, pathOfId } from './address.js';
 import { get, getExactly, post } from './api.js';
 import { bankMix } from './bars.js';
 import { groupFigures } from './columns.js';
-import { askingButton, behindCaution, markWatched, signed } from './decisions.js';
+import { behindCaution, decisionsCard, markWatched, stateLine, undoing } from './decisions.js';
 import { el } from './dom.js';
 import { ringEvidence } from './evidence.js';
 import { flowBody } from './flows.js';
 import { count, moment } from './format.js';
+import { noteList, signed } from './notes.js';
 import { card, columns, downloadButton, empty, figures, heading, link } from './parts.js';
 import { shapeName } from './picture.js';
+import { askingButton } from './question.js';
 import { PAGE_ROWS, pagedTable } from './table.js';
 
 export async function casesPage(view) {
@@ -44,7 +46,7 @@ export async function casesPage(view) {
 export async function casePage(view) {
   const path = `cases/${encodeURIComponent(view.address.item.replace('%40', '@'))}`;
   const whole = await getExactly(path);
-  const { name, id, clustering, requested_at, banks, pinned, listing, evidence, watched = [], etag } = whole;
+  const { name, id, clustering, requested_at, banks, notes, listing, evidence, watched = [], etag } = whole;
   for (const { account } of evidence.nodes ?? []) markWatched(account, watched.includes(account));
   const then = { ...view, manifest: { id: clustering, cuts: Object.fromEntries(banks.map((bank) => [bank, {}])) } };
   const save = (what) =>
@@ -52,10 +54,10 @@ export async function casePage(view) {
   const unpin = askingButton({
     label: 'Unpin',
     title: `Unpin ${name}`,
-    text: `Its note and evidence are deleted. It can be pinned again only while clustering ${clustering} is kept.`,
-    plain: true,
+    about: name,
+    ...undoing(view, `Its evidence is deleted. It can be pinned again only while clustering ${clustering} is kept.`),
     etag,
-    submit: (_, seen) => post(`${path}/unpin`, {}, seen),
+    submit: (body, seen) => post(`${path}/unpin`, body, seen),
     giveWay: view.refresh,
     then: () => location.replace(href('cases')),
   });
@@ -66,12 +68,7 @@ export async function casePage(view) {
       link(href(pathOfId(id)), `Open ${id} in the newest clustering`),
     ),
     behindCaution(whole),
-    el(
-      'section',
-      { class: 'card decisions', 'aria-label': 'Decisions' },
-      el('div', {}, el('p', {}, el('strong', {}, 'Pinned: '), signed(pinned))),
-      el('div', { class: 'actions' }, unpin),
-    ),
+    decisionsCard(stateLine(el('strong', {}, 'It is pinned.')), unpin, noteList(notes, { id })),
     isRingId(id)
       ? [
           figures(...groupFigures(listing)),

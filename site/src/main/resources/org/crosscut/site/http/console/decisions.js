@@ -1,28 +1,21 @@
-/** @fileoverview What an analyst decides, each time with a note: to dismiss, to pin and to watch. */
+/**
+ * @fileoverview What an analyst decides: to dismiss, to pin and to watch, or to undo that. A page
+ * never redraws for a colleague's decision. It says that there is one, and the node refuses the
+ * reader's own until that has been shown.
+ */
 
 import { href } from './address.js';
 import { get, post, queryOf } from './api.js';
 import { el, fill } from './dom.js';
-import { moment } from './format.js';
-import { accountId, actionButton, link, note } from './parts.js';
+import { caseName, inBrief, noteList, signed } from './notes.js';
+import { accountId, link, note } from './parts.js';
+import { askingButton } from './question.js';
 
-const MOST_NOTE_CHARS = 500;
+/** The tag of a reader who has been shown no notes. */
+const NO_NOTES = '"none"';
 
 /** The accounts that replies have shown to be watched. */
 const watched = new Set();
-
-/** The tag of the notes for which a Restore was just refused, until the page has said so. */
-let unrestored = null;
-
-/** A note as it was typed, with its author and time. */
-export function signed({ note: text, by, at }) {
-  return el(
-    'span',
-    { class: 'signed' },
-    el('bdi', {}, text),
-    el('span', { class: 'note' }, el('bdi', {}, by), `, ${moment(at)}`),
-  );
-}
 
 export const dismissedColumn = {
   title: 'Dismissed',
@@ -37,81 +30,11 @@ export function behindCaution(...replies) {
   );
 }
 
-/** What stands in a decision's way. */
-function conflictNotes({ notes }) {
-  return notes.length === 0 ? note('No note stands now.') : notes.map((one) => el('p', {}, signed(one)));
-}
-
-/**
- * A button that first asks in a dialog, for a note unless `plain`. What `submit` throws is shown
- * there, and the note stays. `then` runs once the dialog has closed and given the focus back.
- *
- * `submit` also gets the tag of the notes that the reader has seen: at first `etag`, and after a
- * conflict that of the notes in the dialog. `giveWay` runs if the reader then leaves those standing.
- */
-export function askingButton({ label, title, text, plain = false, etag, submit, then, giveWay = then, final }) {
-  const open = () => {
-    let conflict = null;
-    const field = el('textarea', { required: true, rows: 4 });
-    const problem = el('p', { class: 'problem', role: 'alert' });
-    const standing = el('div', { 'aria-live': 'polite' });
-    const confirm = el('button', { type: 'submit' }, label);
-    const send = async (event) => {
-      event.preventDefault();
-      if (confirm.disabled) return;
-      problem.textContent = '';
-      confirm.disabled = true;
-      try {
-        const { length } = Array.from(field.value);
-        if (length > MOST_NOTE_CHARS) {
-          throw new Error(`the note has ${length} characters, and may have ${MOST_NOTE_CHARS}`);
-        }
-        await submit({ note: field.value }, conflict?.etag ?? etag);
-        conflict = null;
-        dialog.close();
-        then();
-      } catch (error) {
-        problem.textContent = `That did not work: ${error.message}.`;
-        confirm.disabled = Boolean(error.conflict && final);
-        if (error.conflict) {
-          ({ conflict } = error);
-          fill(standing, conflictNotes(conflict));
-          if (!final) confirm.textContent = `${label} all the same`;
-        }
-        // A second Enter must not erase what has only just been shown.
-        (error.conflict ? cancel : confirm).focus();
-      }
-    };
-    const sendOnControlEnter = ({ key, ctrlKey, metaKey }) => {
-      if (key === 'Enter' && (ctrlKey || metaKey)) confirm.click();
-    };
-    const cancel = el(
-      'button',
-      { type: 'button', class: 'plain', autofocus: plain, on: { click: () => dialog.close() } },
-      'Cancel',
-    );
-    const close = () => {
-      dialog.remove();
-      if (conflict) giveWay();
-    };
-    const dialog = el(
-      'dialog',
-      { 'aria-labelledby': 'question', on: { close } },
-      el(
-        'form',
-        { on: { submit: send, keydown: sendOnControlEnter } },
-        el('h2', { id: 'question' }, title),
-        note(text),
-        !plain && el('label', {}, el('span', {}, 'Note'), field),
-        problem,
-        standing,
-        el('div', { class: 'actions' }, confirm, cancel),
-      ),
-    );
-    document.body.append(dialog);
-    dialog.showModal();
-  };
-  return el('button', { class: 'plain', 'data-focus': label, on: { click: open } }, label);
+/** The part of a question that undoes a decision. Below level 4 that deletes its note. */
+export function undoing(view, text) {
+  return view.keepsNotes
+    ? { wants: 'optional', text: `${text} Its notes are kept.` }
+    : { wants: 'none', text: `${text} Its note is deleted, since this bank is not at level 4 yet.` };
 }
 
 export function markWatched(account, isWatched) {
@@ -123,89 +46,124 @@ export function forgetWatched() {
   watched.clear();
 }
 
-/** A button that puts the account on the watchlist or, if it is known to be there, a link to that. */
-export function watchControl(account) {
+/**
+ * A button that puts the account on the watchlist or, if it is known to be there, a link to that.
+ * `etag` is that of the account's notes, if the page shows them.
+ */
+export function watchControl(account, etag = NO_NOTES) {
   const done = link(href('watchlist'), 'Watched');
+  const then = () => {
+    watched.add(account);
+    button.replaceWith(done);
+    done.focus();
+  };
   const button = askingButton({
     label: 'Watch',
+    about: account,
     title: ['Watch ', accountId(account)],
     text:
       'From the next round on, the flow around it is listed however it scores. ' +
       'To follow its payments, this bank asks the banks at their other ends, so those can tell that it is ' +
       'watched. Only this bank sees the flow.',
+    etag,
     submit: (body, seen) => post(`watchlist/add${queryOf({ account })}`, body, seen),
-    then: () => {
-      watched.add(account);
-      button.replaceWith(done);
-      done.focus();
-    },
+    then,
+    giveWay: ({ notes }) => notes.some(({ stands }) => stands) && then(),
   });
   return watched.has(account) ? done : button;
 }
 
-/** The bar on the page of a flow or a ring candidate at a bank. `kind` names its list. */
-export async function decisions(view, kind, lead) {
-  const { id, rank, clustering, dismissed, other_dismissals: others = [], etag } = lead;
-  if (!view.atBank || id === undefined) return null;
-  const path = `${view.base}/${kind}/${rank}`;
-  const pins = await get('cases', { of: id });
-  const { cases } = pins;
-  view.hasChanged = async () => {
-    const [leadNow, pinsNow] = await Promise.all([get(path), get('cases', { of: id })]);
-    if (leadNow.behind || pinsNow.behind) return false;
-    const hasOtherCases = JSON.stringify(pinsNow.cases) !== JSON.stringify(cases);
-    return lead.behind || pins.behind || leadNow.etag !== etag || hasOtherCases;
-  };
-  const pin = askingButton({
-    label: 'Pin as a case',
-    title: `Pin ${id} as a case`,
-    text: `${view.site} keeps this page’s evidence under Cases, also once clustering ${clustering} is gone.`,
-    submit: (body) => post(`${path}/pin`, body),
-    final: true,
-    then: view.refresh,
-  });
-  const dismiss = askingButton({
-    label: 'Dismiss',
-    title: `Dismiss ${id}`,
-    text: `It stays off the list at ${view.site} until its members change. Other banks still see it.`,
-    etag,
-    submit: (body, seen) => post(`${path}/dismiss`, body, seen),
-    then: view.refresh,
-  });
-  const restore = async () => {
-    try {
-      await post(`${path}/restore`, {}, etag);
-    } catch (error) {
-      if (!error.conflict) throw error;
-      unrestored = error.conflict.etag;
-    }
-    await view.refresh();
-  };
-  const wasRefused = unrestored !== null && unrestored === etag;
-  unrestored = null;
-  const pinned = (one) => {
-    const focus = one.clustering === clustering && 'Pin as a case';
-    const target = el('a', { href: href(`cases/${one.name}`), 'data-focus': focus }, one.name);
-    return el('p', {}, el('strong', {}, 'Pinned as ', target, ': '), signed(one.pinned));
-  };
+/** A line whose size is fixed, then the buttons, and under them all that may grow. */
+export function decisionsCard(state, buttons, ...below) {
   return el(
     'section',
     { class: 'card decisions', 'aria-label': 'Decisions' },
-    el(
-      'div',
-      {},
-      wasRefused && el('p', { class: 'problem', role: 'alert' }, 'It was not restored: a colleague has decided since.'),
-      dismissed && el('p', {}, el('strong', {}, 'Dismissed: '), signed(dismissed)),
-      others.map((one) => el('p', {}, el('strong', {}, 'Dismissed with other members: '), signed(one))),
-      cases.map(pinned),
-      behindCaution(lead, pins) ||
-        (!dismissed && others.length + cases.length === 0 && note(`Nobody at ${view.site} has decided on it yet.`)),
-    ),
-    el(
-      'div',
-      { class: 'actions' },
-      !cases.some((one) => one.clustering === clustering) && pin,
-      dismissed ? actionButton('Restore', restore, { class: 'plain', 'data-focus': 'Dismiss' }) : dismiss,
-    ),
+    el('div', { class: 'verdict' }, state, el('div', { class: 'actions' }, buttons)),
+    below,
+  );
+}
+
+export function stateLine(...text) {
+  return el('div', { class: 'state', role: 'status' }, el('p', {}, text));
+}
+
+function stateOf(view, { dismissed, notes = [], behind }) {
+  const cases = new Set(notes.filter(({ action, stands }) => action === 'pin' && stands).map(caseName));
+  const facts = [dismissed && 'dismissed', cases.size > 0 && `pinned as ${[...cases].join(', ')}`].filter(Boolean);
+  if (facts.length > 0) return el('strong', {}, `It is ${facts.join(', and ')}.`);
+  if (behind) return null;
+  return notes.length > 0 ? 'It is neither dismissed nor pinned.' : `Nobody at ${view.site} has decided on it yet.`;
+}
+
+/** Has the line tell of colleagues' decisions, and leaves all else on the page where it is. */
+function announceNews(view, path, { etag, notes: shown = [], behind }, line) {
+  let told = behind ? null : etag;
+  view.lookForNews = async () => {
+    const now = await get(path);
+    if (now.behind || now.etag === told) return;
+    told = now.etag;
+    const news = (now.notes ?? []).findLast((one) => !shown.some(({ by, at }) => by === one.by && at === one.at));
+    const words = news ? inBrief(news) : 'its decisions may have changed';
+    line.classList.add('news');
+    fill(
+      line,
+      el('p', {}, el('strong', {}, 'Since you opened this: '), words),
+      el('button', { class: 'quiet', on: { click: view.refresh } }, 'Show'),
+    );
+  };
+}
+
+/** The card on the page of a lead at a bank. `kind` names its list. Each button keeps its place. */
+export function decisions(view, kind, lead) {
+  const { id, rank, clustering, dismissed, notes = [], etag } = lead;
+  if (!view.atBank || id === undefined) return null;
+  const path = `${view.base}/${kind}/${rank}`;
+  const isPinned = notes.some((one) => one.stands && one.action === 'pin' && caseName(one) === `${id}@${clustering}`);
+  const button = (label, call, question) =>
+    askingButton({
+      label,
+      about: id,
+      title: `${label} ${id}`,
+      etag,
+      submit: (body, seen) => post(`${path}/${call}`, body, seen),
+      then: view.refresh,
+      ...question,
+    });
+  const again = (state) =>
+    view.keepsNotes ? { text: `It is ${state} already. Your note is added.` } : { off: `It is ${state} already` };
+  const line = stateLine(stateOf(view, lead));
+  announceNews(view, path, lead, line);
+  return decisionsCard(
+    line,
+    [
+      button('Pin as a case', 'pin', {
+        title: `Pin ${id} as a case`,
+        text: `${view.site} keeps this page’s evidence under Cases, also once clustering ${clustering} is gone.`,
+        final: !view.keepsNotes,
+        ...(isPinned && again('pinned')),
+      }),
+      button('Dismiss', 'dismiss', {
+        text: `It stays off the list at ${view.site} until its members change. Other banks still see it.`,
+        ...(dismissed && again('dismissed')),
+      }),
+      button('Restore', 'restore', {
+        ...undoing(view, `It comes back on the list at ${view.site}.`),
+        off: !dismissed && 'It is not dismissed',
+      }),
+    ],
+    noteList(notes, lead),
+    behindCaution(lead),
+  );
+}
+
+/** For a lead that the clustering does not list, so that nothing can be decided on it. */
+export async function pastDecisions(view, id) {
+  if (!view.atBank) return null;
+  const reply = await get(`leads/${id}/notes`);
+  return el(
+    'section',
+    { class: 'card', 'aria-label': 'Decisions' },
+    noteList(reply.notes),
+    behindCaution(reply) || (reply.notes.length === 0 && note(`${view.site} has no note on it.`)),
   );
 }

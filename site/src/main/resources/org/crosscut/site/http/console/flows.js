@@ -4,7 +4,7 @@ import { href, hrefIn, hrefWith, pathOfId } from './address.js';
 import { find, findInClustering, get, getExactly } from './api.js';
 import { bankLegend, bankMix, bankName } from './bars.js';
 import { flowColumns } from './columns.js';
-import { decisions, dismissedColumn, markWatched, watchControl } from './decisions.js';
+import { decisions, dismissedColumn, markWatched, pastDecisions, watchControl } from './decisions.js';
 import { el } from './dom.js';
 import { capitalized, count, day, exact, moment, sumOf } from './format.js';
 import { bankFilter, changeFilter, dismissedFilter, idForm, movesSince, neighbours } from './leads.js';
@@ -104,9 +104,8 @@ export async function flowPage(view) {
   const hasMerged = view.sameInNewer !== null && item !== flow.id;
   view.sameInNewer ??= pathOfId(flow.id);
   const isHere = view.atBank && Object.hasOwn(flow.accounts_by_bank, view.site);
-  const [pager, bar, evidence] = await Promise.all([
+  const [pager, evidence] = await Promise.all([
     neighbours(view, 'flows', listOf(view), flow),
-    decisions(view, 'flows', flow),
     isHere && getExactly(`${path}/evidence`),
   ]);
   for (const { account } of evidence.nodes ?? []) markWatched(account, evidence.watched.includes(account));
@@ -125,7 +124,7 @@ export async function flowPage(view) {
       flow.list !== 'watched' && ' Other banks know it by the same id.',
     ),
     hasMerged && el('p', { class: 'caution' }, `${item} has merged into ${flow.id}, which this page shows.`),
-    bar,
+    decisions(view, 'flows', flow),
     flowBody(view, flow, evidence, save),
   ];
 }
@@ -135,9 +134,10 @@ function standing({ shape, rank, score }) {
 }
 
 async function unlistedFlowPage(view, id) {
-  const [{ clusterings }, { cases }] = await Promise.all([
+  const [{ clusterings }, { cases }, decided] = await Promise.all([
     get('clusterings'),
     view.atBank ? get('cases', { of: id }) : { cases: [] },
+    pastDecisions(view, id),
   ]);
   const found = await Promise.all(clusterings.map((one) => find(`clusterings/${one.id}/flows/${id}`)));
   const listing = ({ clustering, rank }) =>
@@ -153,6 +153,7 @@ async function unlistedFlowPage(view, id) {
       'A flow drops out if its payments grow old or are undone, if stronger ones take its place, ',
       'if one of its banks does not search, or if its account is no longer watched.',
     ),
+    decided,
     card(
       'Where to find it',
       null,

@@ -6,7 +6,7 @@
  *   overview, flows, candidates, evidence,
  *   unlisted, clusters, accounts, watchlist,
  *   cases, rounds, clusterings                 the pages
- *   leads, decisions                           what flows and candidates share
+ *   leads, decisions, notes, question          what flows and candidates share
  *   picture, layers                            the drawing of a flow
  *   frame, notices                             what surrounds them
  *   parts, table, columns, bars, scatter, ring what they are made of
@@ -20,12 +20,14 @@ import { forgetWatched } from './decisions.js';
 import { closeDialog, isBusy, showBareHeader, showBusy, showHeader, showPage } from './frame.js';
 import { clearNotices, showNotices } from './notices.js';
 import { homeOf, isGeneral, pageOf, signInPage, tabsOf, troublePage } from './pages.js';
+import { forgetDrafts } from './question.js';
 import { roundsHaveChanged } from './rounds.js';
 import { fitTables } from './table.js';
 
 const IDLE_POLL_MILLIS = 1000;
 const ROUND_POLL_MILLIS = 250;
 const DECISIONS_POLL_MILLIS = 3000;
+const LEVEL_THAT_KEEPS_NOTES = 4;
 const STATUS_PATIENCE_MILLIS = 4000;
 
 let session = null;
@@ -42,6 +44,7 @@ function dropSession() {
   closeDialog();
   forgetLookUps();
   forgetWatched();
+  forgetDrafts();
   clearNotices();
   showBareHeader();
 }
@@ -76,7 +79,8 @@ async function load(loaded, isCurrent) {
     rewrite(href(address.path, { ...address.query, in: manifest.id }));
   }
   await learnBanks(loaded.session, manifest);
-  loaded.view = { ...loaded.session, address, manifest, base: `clusterings/${manifest?.id}` };
+  const keepsNotes = loaded.status.level?.site >= LEVEL_THAT_KEEPS_NOTES;
+  loaded.view = { ...loaded.session, keepsNotes, address, manifest, base: `clusterings/${manifest?.id}` };
   const content = await pageOf(loaded.view);
   const { sameInNewer } = loaded.view;
   if (isCurrent() && sameInNewer) rewrite(href(sameInNewer, currentAddress().query));
@@ -123,21 +127,24 @@ async function draw() {
 async function isOutdated(before, now) {
   const address = currentAddress();
   const hasClustering = Boolean(view?.manifest);
-  if (document.querySelector('dialog')) return false;
   if (before === null) return !hasClustering;
   const follows = isGeneral(address) || visit().follows;
   if (before.latest !== now.latest && (follows || !hasClustering)) return true;
-  if (view?.hasChanged) return haveColleaguesDecided();
   if (address.page !== 'rounds' || session.atBank) return false;
   // A request that was turned down because of a site must not say so once that site is back.
   if (now.unreachable.length < before.unreachable.length) return true;
   return roundsHaveChanged().catch(() => false);
 }
 
-async function haveColleaguesDecided() {
-  if (Date.now() - decisionsAskedAt < DECISIONS_POLL_MILLIS) return false;
+function lookForNews() {
+  if (Date.now() - decisionsAskedAt < DECISIONS_POLL_MILLIS) return;
   decisionsAskedAt = Date.now();
-  return (await view.hasChanged().catch(() => false)) && !document.querySelector('dialog');
+  view?.lookForNews?.().catch(() => {});
+}
+
+/** A redrawing would put another row's button there, or answer a question with another page. */
+function isDeciding() {
+  return document.querySelector('dialog, [data-asks]:hover') !== null;
 }
 
 async function checkStatus() {
@@ -151,12 +158,13 @@ async function checkStatus() {
   if (mine !== turn || isBusy()) return;
   if (failure?.status === 401) {
     signOut(failure.message);
-  } else if (outdated) {
+  } else if (outdated && !isDeciding()) {
     if (visit().follows) rewrite(href(''));
     await draw();
   } else {
-    status = now ?? status;
+    if (!outdated) status = now ?? status;
     showNotices(now, view);
+    lookForNews();
   }
 }
 

@@ -2,7 +2,7 @@
  * @fileoverview Which page an address shows. A page is a function from a view to elements. A view
  * is the session with the `address`, one clustering's `manifest`, and that clustering's `base` path,
  * which all of the page's calls use so that it never mixes two. A page may set `sameInNewer`, the path
- * of its subject in any clustering, and `hasChanged`, which asks whether colleagues have decided since.
+ * of its subject in any clustering, and `lookForNews`, which tells the reader what colleagues have decided since.
  */
 
 import { accountsPage } from './accounts.js';

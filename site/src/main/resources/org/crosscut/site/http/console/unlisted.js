@@ -3,6 +3,7 @@
 import { href, hrefIn } from './address.js';
 import { get } from './api.js';
 import { bankMix } from './bars.js';
+import { pastDecisions } from './decisions.js';
 import { el } from './dom.js';
 import { count, plural } from './format.js';
 import { bankFilter } from './leads.js';
@@ -50,13 +51,14 @@ export async function unlistedPage(view) {
   ];
 }
 
-export function unlistedRingPage(view, ring, kept) {
+export async function unlistedRingPage(view, ring, kept) {
   return [
     heading(
       `${ring.id} is not listed`,
       `Clustering ${view.manifest.id} does not have it among its candidates. `,
       link(hrefIn(view, 'unlisted'), 'See all that have dropped out.'),
     ),
+    await pastDecisions(view, ring.id),
     card(
       'Last listed',
       null,

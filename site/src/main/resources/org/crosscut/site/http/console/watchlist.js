@@ -3,9 +3,11 @@
 import { href } from './address.js';
 import { get, post, queryOf } from './api.js';
 import { flowLinks } from './columns.js';
-import { askingButton, forgetWatched, markWatched, signed } from './decisions.js';
+import { forgetWatched, markWatched, undoing } from './decisions.js';
 import { count } from './format.js';
+import { noteList } from './notes.js';
 import { accountId, card, empty, heading, link, note } from './parts.js';
+import { askingButton } from './question.js';
 import { table } from './table.js';
 
 export async function watchlistPage(view) {
@@ -14,23 +16,24 @@ export async function watchlistPage(view) {
   accounts.forEach(({ account }) => markWatched(account, true));
   const flows = (row) => {
     if (row.flows) return [flowLinks(clustering, row.flows), row.omitted && note(row.omitted)];
-    const isNew = !(Date.parse(row.at) < Date.parse(view.manifest?.requested_at));
+    const since = row.notes[row.notes.findLastIndex(({ action }) => action === 'unwatch') + 1] ?? row;
+    const isNew = !(Date.parse(since.at) < Date.parse(view.manifest?.requested_at));
     return note(isNew ? 'awaits the next round' : 'none: no new payment of it was found');
   };
   const remove = ({ account, etag }) =>
     askingButton({
       label: 'Remove',
       title: ['Stop watching ', accountId(account)],
-      text: 'Its note is deleted. Its flows are then listed only if they score highly enough.',
-      plain: true,
+      about: account,
+      ...undoing(view, 'Its flows are then listed only if they score highly enough.'),
       etag,
-      submit: (_, seen) => post(`watchlist/remove${queryOf({ account })}`, {}, seen),
+      submit: (body, seen) => post(`watchlist/remove${queryOf({ account })}`, body, seen),
       then: view.refresh,
     });
   const shown = [
     { title: 'Account', cell: (row) => accountId(row.account) },
     { title: 'Flows', cell: flows },
-    { title: 'Note', cell: signed },
+    { title: 'Notes', cell: (row) => noteList(row.notes) },
     { title: 'Watchlist', cell: remove },
   ];
   return [
