@@ -284,6 +284,11 @@ public final class Ledger implements AutoCloseable {
     return totals().stream().mapToLong(PeerTotals::ownedRows).sum();
   }
 
+  /** Whether any row that it keeps names this account of its own bank. */
+  public boolean knows(byte[] account) {
+    return state.books.accounts().find(members().self(), account) >= 0;
+  }
+
   /** How many accounts it knows, at this bank and others. */
   public int accounts() {
     return state.books.accountCount();

@@ -49,13 +49,25 @@ public record Manifest(
    * @param windowStart the first position whose undated rows are still in the graph, if the bank
    *     keeps a window or an earlier one has erased transfers
    * @param windowFirstDay the first booking day in the graph, as 2026-01-31, if a window sets one
+   * @param newestDay the newest booking day with more than stray rows, from level 4 on. It never
+   *     leaves its bank.
    */
   public record Cut(
       long position,
       long transfers,
       BigDecimal amount,
       @Nullable Long windowStart,
-      @Nullable String windowFirstDay) {
+      @Nullable String windowFirstDay,
+      @Nullable String newestDay) {
+    public Cut(
+        long position,
+        long transfers,
+        BigDecimal amount,
+        @Nullable Long windowStart,
+        @Nullable String windowFirstDay) {
+      this(position, transfers, amount, windowStart, windowFirstDay, null);
+    }
+
     /** The cut as it may leave its bank. */
     public Cut rounded() {
       double size = LogScale.SUMS.round(amount.abs().doubleValue());

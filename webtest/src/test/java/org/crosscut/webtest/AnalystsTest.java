@@ -1,6 +1,5 @@
 package org.crosscut.webtest;
 
-import org.crosscut.base.Levels;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
@@ -57,7 +57,8 @@ class AnalystsTest {
   private boolean keepsAll;
 
   /** A page as somebody read it once. {@code subject} is the path of the notes that it adds to. */
-  private record Tab(String page, String subject, List<String> buttons, String tag, List<String> seen) {}
+  private record Tab(
+      String page, String subject, List<String> buttons, String tag, List<String> seen) {}
 
   @AfterAll
   void stop() {
@@ -230,13 +231,19 @@ class AnalystsTest {
     String absorbed = ringOf(small);
     scene.night(List.of(both(large, allButFirst(small))));
     try (Chromium browser = signIn("north")) {
-      browser.open("#/candidates/" + absorbed, "Candidate 1");
-      assertThat(member(browser, small.get(3))).not().containsText("joined");
-      assertThat(member(browser, large.getFirst())).containsText("joined");
-      browser.open("#/candidates/" + heir, "Candidate 1");
-      assertThat(browser.page().locator(".departed"))
-          .hasText(
-              "Of %s, these did not come along: %s".formatted(absorbed, idOf(small.getFirst())));
+      List<String> files = new ArrayList<>();
+      for (String id : List.of(absorbed, heir)) {
+        browser.open("#/cases", "Cases");
+        browser.open("#/candidates/" + id, "Candidate 1");
+        assertThat(browser.card("Why it ranks here")).containsText("5 accounts joined and 0 left");
+        assertThat(member(browser, small.get(3))).containsText("joined");
+        assertThat(member(browser, large.getFirst())).not().containsText("joined");
+        assertThat(browser.page().locator(".departed"))
+            .hasText(
+                "Of %s, these did not come along: %s".formatted(absorbed, idOf(small.getFirst())));
+        files.add(browser.download("Download members"));
+      }
+      assertEquals(files.getFirst(), files.getLast());
       assertThat(browser.page().locator(".figures")).containsText(Pattern.compile("Volume≈1[01]M"));
       decideBesideAColleague(browser, LATEST + "/candidates/" + heir);
 

@@ -61,6 +61,32 @@ class AuditTest {
   }
 
   @Test
+  void aDownloadsLineHasItsFilter() {
+    Caller bank = cluster.at("bank0");
+    List<String> paths = List.of("/labels?cluster=3", "/flow-payments?rank=1", "/labels");
+    assertEquals(
+        List.of("download_labels cluster=3", "download_flows rank=1", "download_labels -"),
+        bank.audited("main", () -> paths.forEach(path -> bank.expect(200, LATEST + path))).stream()
+            .map(line -> Caller.fields(line, "action", "filter"))
+            .toList());
+  }
+
+  @Test
+  void pagingEndsWithAnEmptyPageAndTheReadOfOthersLinesIsRecorded() {
+    Caller bank = cluster.at("bank0");
+    long after = bank.json("/v1/audit?limit=0").path("last").asLong();
+    bank.get(LATEST + "/accounts/007");
+    List<String> actions = new ArrayList<>();
+    for (int page = 0; page < 10; page++) {
+      for (JsonNode line : bank.json("/v1/audit?limit=1&after=" + after).path("entries")) {
+        actions.add(line.path("action").asString());
+        after = line.path("number").asLong();
+      }
+    }
+    assertEquals(List.of("look_up_account", "read_audit_log"), actions);
+  }
+
+  @Test
   void aPlaceOfWhichNoReaderWasToldIsTakenForOneFromBeforeARollback() {
     Caller bank = cluster.at("bank0");
     long told = bank.json("/v1/audit?limit=0").path("last").asLong();

@@ -4,9 +4,12 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.crosscut.webtest.Published.LATEST;
 import static org.crosscut.webtest.Published.MARKUP;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.microsoft.playwright.Locator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -140,6 +143,14 @@ class ColleaguesTest {
 
   @Test
   @Order(5)
+  void aClusterShowsItsDismissedRing() {
+    String cluster = scene.at("north").json(LATEST + "/candidates/R1-1").path("cluster").asString();
+    ann.open("#/clusters/" + cluster, "Island " + cluster);
+    assertThat(ann.card("Ring candidates here").locator("tbody tr")).containsText("filed");
+  }
+
+  @Test
+  @Order(6)
   void aRingThatMergedOrDroppedOutKeepsItsDecisions() {
     scene.night(List.of(Stream.concat(large.stream(), small.stream().skip(1)).toList()));
     assertEquals("R1-1", scene.at("north").json(LATEST + "/candidates/R1-2").path("id").asString());
@@ -148,6 +159,21 @@ class ColleaguesTest {
       assertThat(ann.card("Decisions")).containsText("It is pinned as R1-2@1.");
       assertThat(notes(ann).last()).containsText("half a thought");
     }
+    submit(ann, "Pin as a case", "merged");
+    ann.link("R1-1@2").click();
+    ann.awaitHeading("Case R1-1@2");
+    assertTrue(ann.download("Download summary").contains(",merged,operator,"));
+    assertEquals(
+        Set.of("member", "joined", "left_behind"),
+        ann.download("Download members")
+            .lines()
+            .skip(1)
+            .map(row -> row.substring(row.lastIndexOf(',') + 1))
+            .collect(Collectors.toSet()));
+
+    scene.night(List.of(large, small));
+    ann.open("#/candidates/R1-2", "Candidate 2");
+    assertThat(ann.card("Why it ranks here")).containsText("It split off from R1-1");
     scene.night(List.of());
     ann.open("#/candidates/R1-2", "R1-2 is not listed");
     assertThat(notes(ann)).containsText("Pinned as R1-2@1: half a thought");

@@ -92,7 +92,7 @@ class ConsoleRingsTest {
                   + " clustering 1. Of its 5 accounts, 1 is not in R1-1.");
       assertThat(browser.card("Why it ranks here")).containsText("4 accounts joined and 0 left");
       assertThat(browser.page().locator(".departed")).containsText("stray");
-      assertTrue(browser.download("Download members").contains("north,stray,left,"));
+      assertTrue(browser.download("Download members").contains("north,stray,left_behind,"));
       browser.photograph("merged-ring");
       browser.open("#/candidates/R1-1", "Candidate 1");
       assertThat(browser.page().locator(".caution")).hasCount(0);

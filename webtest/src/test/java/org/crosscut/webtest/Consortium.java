@@ -1,18 +1,17 @@
 package org.crosscut.webtest;
 
-import org.crosscut.base.Levels;
-import org.crosscut.site.level.Raiser;
-import org.crosscut.client.Folders;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.crosscut.base.Levels;
+import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterFile;
@@ -25,6 +24,7 @@ import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.level.Raiser;
 
 /** A local cluster, and callers of its sites. */
 class Consortium implements AutoCloseable {

@@ -126,7 +126,7 @@ class FlowCaseTest {
 
       int limit = analyst.json("/v1/watchlist").path("limit").asInt();
       for (int n = 0; n <= limit; n++) {
-        analyst.expect(n < limit ? 200 : 409, Request.postJson(watch + n, NOTE));
+        analyst.expect(n < limit ? 200 : 409, Request.postJson(watch + n + "&unseen=true", NOTE));
       }
     }
   }

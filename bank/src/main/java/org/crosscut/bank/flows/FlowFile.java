@@ -128,15 +128,24 @@ public final class FlowFile {
     return listed()
         .filter(entry -> entry.account() == RingMemory.hash(account))
         .findAny()
-        .flatMap(entry -> entry.omitted().inWords());
+        .flatMap(WatchedFlows.Entry::omittedInWords);
   }
 
   /** The same for a flow, if it is a watched one. */
   public Optional<String> omittedFrom(int rank) {
+    return entryOf(rank).flatMap(WatchedFlows.Entry::omittedInWords);
+  }
+
+  /** The account whose flow it is, if it is a watched one. */
+  public Optional<String> watchedIn(int rank) {
+    return entryOf(rank)
+        .flatMap(entry ->
+            accounts(rank).stream().filter(id -> RingMemory.hash(id) == entry.account()).findAny());
+  }
+
+  private Optional<WatchedFlows.Entry> entryOf(int rank) {
     int place = rank - watched.ranksBefore() - 1;
-    return place < 0
-        ? Optional.empty()
-        : listed().skip(place).findFirst().flatMap(entry -> entry.omitted().inWords());
+    return place < 0 ? Optional.empty() : listed().skip(place).findFirst();
   }
 
   private Stream<WatchedFlows.Entry> listed() {

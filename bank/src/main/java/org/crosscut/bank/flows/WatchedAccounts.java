@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.rings.RingMemory;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.RoundSpec;
 
 /** A round's work for the accounts that this bank watches. Each with a link gets one flow. */
@@ -16,7 +17,7 @@ final class WatchedAccounts {
   private static final int MOST_LINKS_SHOWN = 16;
 
   /** {@code shown} are the largest of its links, in that order. */
-  private record Watched(String id, int links, List<Dealing> shown) {}
+  private record Watched(String id, int links, List<Dealing> shown, Outside outside) {}
 
   private final RoundSpec spec;
   private final Dealings dealings;
@@ -29,6 +30,11 @@ final class WatchedAccounts {
     this.dealings = dealings;
     Map<Integer, String> found = dealings.directory().find(ids);
     Int2ObjectMap<List<Dealings.Side>> all = dealings.at(found.keySet().stream().mapToInt(a -> a));
+    int firstDay = new PairDays(dealings.newestDay()).firstDay();
+    Map<Integer, Outside> outside =
+        spec.level() < Levels.FOURTH
+            ? Map.of()
+            : Outside.of(found.keySet(), dealings.cut(), firstDay);
     found.forEach((account, id) -> {
       List<Dealings.Side> sides = all.get((int) account);
       List<Dealing> shown =
@@ -38,7 +44,8 @@ final class WatchedAccounts {
               .limit(MOST_LINKS_SHOWN)
               .toList();
       int links = sides.stream().mapToInt(Dealings.Side::count).sum();
-      if (links > 0) accounts.add(new Watched(id, links, shown));
+      if (links == 0) return;
+      accounts.add(new Watched(id, links, shown, outside.getOrDefault(account, Outside.NONE)));
     });
     accounts.sort(Comparator.comparing(one -> one.shown.getFirst(), Dealing.LARGEST_FIRST));
   }
@@ -95,7 +102,7 @@ final class WatchedAccounts {
               flow.asFlow(),
               flow.asCase(ids, days),
               new WatchedFlows.Entry(
-                  account, past.rosterAround(account).next(flow.names()), omitted)));
+                  account, past.rosterAround(account).next(flow.names()), omitted, one.outside)));
     }
     return found;
   }

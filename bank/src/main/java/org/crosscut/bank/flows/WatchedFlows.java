@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Flows = ranksBefore:varint {@link FlowTable table}:bytes (account:zigzag members:longs {@link Omissions})*
- *         [(aliases:longs)*]       each list has one for each entry
+ *         [(aliases:longs)* [{@link Outside}*]]       each list has one for each entry
  * </pre>
  *
  * @param ranksBefore how many flows the hub lists
@@ -35,7 +36,13 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
 
   /** The account, by {@link org.crosscut.bank.rings.RingMemory#hash}, and its flow's members. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(long account, Roster roster, Omissions omitted) {}
+  record Entry(long account, Roster roster, Omissions omitted, Outside outside) {
+    /** Empty if nothing is left out. */
+    Optional<String> omittedInWords() {
+      return Stream.concat(outside.inWords().stream(), omitted.inWords().stream())
+          .reduce((first, second) -> first + " " + second);
+    }
+  }
 
   /** One of tonight's. */
   record Found(Flow flow, FlowCase evidence, Entry entry) {}
@@ -101,6 +108,9 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
       entry.omitted.write(out.writeSignedVarLong(entry.account).writeLongs(entry.roster.members()));
     }
     entries.forEach(entry -> out.writeLongs(entry.roster.aliases()));
+    if (entries.stream().anyMatch(entry -> !entry.outside.equals(Outside.NONE))) {
+      entries.forEach(entry -> entry.outside.write(out));
+    }
     return out.toArray();
   }
 
@@ -112,11 +122,22 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
     for (int left = flows.table.known(0).size(); left > 0; left--) {
       flows.entries.add(
           new Entry(
-              in.readSignedVarLong(), new Roster(in.readLongs(), new long[0]), Omissions.read(in)));
+              in.readSignedVarLong(),
+              new Roster(in.readLongs(), new long[0]),
+              Omissions.read(in),
+              Outside.NONE));
     }
     if (in.remaining() > 0) {
       flows.entries.replaceAll(one ->
-          new Entry(one.account, new Roster(one.roster.members(), in.readLongs()), one.omitted));
+          new Entry(
+              one.account,
+              new Roster(one.roster.members(), in.readLongs()),
+              one.omitted,
+              one.outside));
+    }
+    if (in.remaining() > 0) {
+      flows.entries.replaceAll(
+          one -> new Entry(one.account, one.roster, one.omitted, Outside.read(in)));
     }
     return flows;
   }

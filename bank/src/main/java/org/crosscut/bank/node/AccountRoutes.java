@@ -1,7 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.site.http.Remark;
-import org.crosscut.site.http.Notes;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +15,9 @@ import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Dismissals.Note;
+import org.crosscut.site.http.Notes;
 import org.crosscut.site.http.Parameters;
+import org.crosscut.site.http.Remark;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;

@@ -70,7 +70,7 @@ public final class BankNode {
       flows.add(api, cases);
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
       new DeskRoutes(servedClusterings, role.desk(), decisions).add(api);
-      new WatchRoutes(voter, role.desk(), decisions, flows).add(api);
+      new WatchRoutes(voter, ledger, role.desk(), decisions, flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
 
       intake.beforeRefusing(() -> catchUp(voter));

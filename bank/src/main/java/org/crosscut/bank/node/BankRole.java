@@ -24,6 +24,7 @@ import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Bins;
 import org.crosscut.ledger.Clocks;
@@ -364,18 +365,23 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                 name -> file.remembered(Outcome.decode(voter.files().read(name)), bank)));
   }
 
-  private Manifest.Cut cut(RoundSpec spec) {
+  private Manifest.Cut cut(Voter<?, ?, ?> voter, RoundSpec spec) {
     Snapshot snapshot = ledger.snapshot(spec.round());
     Long windowStart =
         config.policy().window() == null && snapshot.windowStart() == 0
             ? null
             : snapshot.windowStart();
-    String firstDay =
-        snapshot.firstDay() == Bins.UNDATED
-            ? null
-            : LocalDate.ofEpochDay(snapshot.firstDay()).toString();
     return new Manifest.Cut(
-        snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart, firstDay);
+        snapshot.position(),
+        snapshot.transfers(),
+        snapshot.amount(),
+        windowStart,
+        dateOf(snapshot.firstDay()),
+        voter.level().allows(Levels.FOURTH) ? dateOf(snapshot.newestDay()) : null);
+  }
+
+  private static @Nullable String dateOf(int day) {
+    return day == Bins.UNDATED ? null : LocalDate.ofEpochDay(day).toString();
   }
 
   /** The last clustering's, unless this voter lacks any of them. */
@@ -413,7 +419,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             ? result.flows()
             : pastFlows(voter).map(past -> voter.files().put(past.file().encode())).orElse(null);
     return new Participant.Result(
-        cut(spec),
+        cut(voter, spec),
         voter
             .store(null, result.labelIndex(), parts, audit)
             .withBlocks(result.blocks())

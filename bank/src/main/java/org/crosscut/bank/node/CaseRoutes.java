@@ -1,9 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.site.http.Dismissals.Lead;
-import org.crosscut.site.http.Remark.Deed;
-import org.crosscut.site.http.Remark;
-import org.crosscut.site.http.Notes;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
@@ -18,12 +14,16 @@ import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Call;
 import org.crosscut.site.http.CatchingUp;
+import org.crosscut.site.http.Dismissals.Lead;
 import org.crosscut.site.http.Dismissals.Note;
+import org.crosscut.site.http.Notes;
 import org.crosscut.site.http.Paging;
+import org.crosscut.site.http.Parameters;
+import org.crosscut.site.http.Remark;
+import org.crosscut.site.http.Remark.Deed;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.ServedClusterings.Picked;
 import org.crosscut.site.node.Voter;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The calls that pin a case, and read the {@link Pins}. A voter that has once caught up reads with
@@ -55,7 +55,8 @@ record CaseRoutes(
 
   private record Page(int limit, int total, List<Row> cases) {}
 
-  private record Whole(String name, @JsonUnwrapped PinnedCase rest, List<String> watched, List<Remark> notes) {}
+  private record Whole(
+      String name, @JsonUnwrapped PinnedCase rest, List<String> watched, List<Remark> notes) {}
 
   void add(Api api) {
     api.get("/v1/cases", Api.ANALYSIS, this::page);
@@ -69,7 +70,10 @@ record CaseRoutes(
   /** Lets what is under the path be pinned. */
   void addPin(Api api, String path, Function<Context, Subject> subject) {
     api.post(
-        path + "/pin", Api.ANALYSIS, Action.PIN, r -> pin(r, Decisions.note(r, Deed.PIN), subject.apply(r)));
+        path + "/pin",
+        Api.ANALYSIS,
+        Action.PIN,
+        r -> pin(r, Decisions.note(r, Deed.PIN), subject.apply(r)));
   }
 
   private void pin(Context request, Note note, Subject subject) {
@@ -170,6 +174,7 @@ record CaseRoutes(
 
   private void csv(Context request, CaseTable table) {
     catchUp(request);
+    boolean departed = Parameters.flag(request, "departed");
     String only = request.queryParam("case");
     List<String> names =
         only == null ? pins.names() : List.of(named(request, only, pins::cover).name());
@@ -180,7 +185,7 @@ record CaseRoutes(
         csv -> {
           for (String name : names) {
             find(name, table == CaseTable.CASES ? pins::cover : pins::get)
-                .ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
+                .ifPresent(one -> table.rows(bank, one, departed).forEach(csv::writeRecord));
           }
         });
   }

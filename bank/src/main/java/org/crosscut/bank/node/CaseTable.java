@@ -16,7 +16,7 @@ enum CaseTable {
   CASES("cases.csv", "id,clustering,rank,shape,accounts,banks,score,reason,note,by,at"),
   MEMBERS(
       "case-members.csv",
-      "account,node,paid,received,paid_here,received_here,paid_abroad,received_abroad"),
+      "account,node,paid,received,paid_here,received_here,paid_abroad,received_abroad,status"),
   PAYMENTS(
       "case-payments.csv",
       "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers");
@@ -33,11 +33,15 @@ enum CaseTable {
     return "bank,case," + columns;
   }
 
-  Stream<List<String>> rows(String bank, PinnedCase pinned) {
+  /** With {@code departed}, a ring's members are followed by those that it had lost. */
+  Stream<List<String>> rows(String bank, PinnedCase pinned, boolean departed) {
     Stream<? extends JsonNode> rows =
         switch (this) {
           case CASES -> Stream.of(summary(pinned));
-          case MEMBERS -> members(pinned.evidence());
+          case MEMBERS ->
+              Stream.concat(
+                  members(pinned.evidence()).map(member -> withStatus(member, pinned)),
+                  departed ? departed(pinned.evidence()) : Stream.empty());
           case PAYMENTS -> payments(pinned.evidence());
         };
     return rows.map(row ->
@@ -68,6 +72,27 @@ enum CaseTable {
                 .put("node", node)
                 .put("paid", flow.paidBy(node))
                 .put("received", flow.receivedBy(node)));
+  }
+
+  /** Empty for a flow, whose evidence does not say who has joined. */
+  private static JsonNode withStatus(JsonNode member, PinnedCase pinned) {
+    if (pinned.evidence().has("nodes")) return member;
+    JsonNode joined = pinned.evidence().path("joined");
+    boolean isUnknown = joined.isMissingNode() && pinned.listing().path("joined").asInt(0) > 0;
+    boolean hasJoined = joined.valueStream().anyMatch(member.path("account")::equals);
+    return copyOf(member)
+        .put("status", hasJoined ? "joined" : isUnknown ? "member_or_joined" : "member");
+  }
+
+  private static Stream<JsonNode> departed(JsonNode evidence) {
+    return Stream.of("left", "left_behind")
+        .flatMap(status ->
+            evidence
+                .path(status)
+                .valueStream()
+                .map(one -> one.isObject() ? one.path("account") : one)
+                .map(
+                    id -> Json.MAPPER.createObjectNode().put("status", status).set("account", id)));
   }
 
   private static Stream<JsonNode> payments(JsonNode evidence) {

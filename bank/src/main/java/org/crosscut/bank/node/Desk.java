@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.site.http.Notes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import org.crosscut.base.codec.EnvelopeFile;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Dismissals;
+import org.crosscut.site.http.Notes;
 import org.crosscut.site.http.Remark;
 import org.crosscut.site.http.Remark.Deed;
 import org.jspecify.annotations.Nullable;
@@ -246,7 +246,9 @@ final class Desk implements Dismissals {
             .toList();
     carried.forEach(pin -> older.add(pin.shown(true)));
     return new Sheet(
-        Remark.merged(remarks, older), lines.isEmpty() ? null : lines.getLast().step().note(), carried);
+        Remark.merged(remarks, older),
+        lines.isEmpty() ? null : lines.getLast().step().note(),
+        carried);
   }
 
   synchronized void checkpoint(Path folder) throws IOException {

@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.site.http.Dismissals.Lead;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.FlowTable;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
+import org.crosscut.site.http.Dismissals.Lead;
 import org.crosscut.site.http.FlowRoutes;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
@@ -26,6 +26,7 @@ final class FlowEvidenceRoutes {
       boolean stale,
       int rank,
       String id,
+      @Nullable String around,
       @Nullable String omitted,
       @JsonUnwrapped FlowCase flow) {}
 
@@ -79,7 +80,13 @@ final class FlowEvidenceRoutes {
     FlowFile file = files.of(picked.clustering());
     String id = servedClusterings.flows(picked.clustering()).id(rank);
     return new Evidence(
-        picked.id(), picked.stale(), rank, id, file.omittedFrom(rank).orElse(null), file.get(rank));
+        picked.id(),
+        picked.stale(),
+        rank,
+        id,
+        file.watchedIn(rank).orElse(null),
+        file.omittedFrom(rank).orElse(null),
+        file.get(rank));
   }
 
   private CaseRoutes.Subject subject(Context request) {

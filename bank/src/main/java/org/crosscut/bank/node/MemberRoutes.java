@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.site.http.Dismissals.Lead;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.javalin.http.Context;
@@ -28,6 +27,7 @@ import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.CandidateRoutes;
+import org.crosscut.site.http.Dismissals.Lead;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.ServedClusterings.Picked;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +188,10 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     Outcome outcome = servedClusterings.outcome(asked.picked.clustering());
     Lead lead = Lead.ring(outcome.trail(asked.rank).orElseThrow(DeskRoutes::noIds));
     return new CaseRoutes.Subject(
-        asked.picked, lead, CandidateRoutes.listing(asked.picked, outcome, asked.rank), evidence(asked));
+        asked.picked,
+        lead,
+        CandidateRoutes.listing(asked.picked, outcome, asked.rank),
+        evidence(asked));
   }
 
   private static Members evidence(Asked asked) {

@@ -84,7 +84,12 @@ final class Notebook {
     @JsonValue
     Saved saved() {
       return new Saved(
-          subject.name(), revision, note(), stands ? null : deed, clustering, isCarried ? true : null);
+          subject.name(),
+          revision,
+          note(),
+          stands ? null : deed,
+          clustering,
+          isCarried ? true : null);
     }
 
     Note note() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Objects;
+import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.SiteState;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that read and change the watchlist. */
 record WatchRoutes(
-    Voter<?, ?, ?> voter, Desk desk, Decisions decisions, FlowEvidenceRoutes flows) {
+    Voter<?, ?, ?> voter, Ledger ledger, Desk desk, Decisions decisions, FlowEvidenceRoutes flows) {
   private record Watched(
       String account,
       @JsonUnwrapped Note note,
@@ -75,16 +76,27 @@ record WatchRoutes(
     if (!voter.policies().searchesFlows()) {
       throw new ApiError(409, "this bank does not search for flows; set flows in its policy");
     }
+    boolean mayBeUnseen = Parameters.flag(request, "unseen");
     decisions.make(
         request,
         step,
         () -> {
           if (!desk.hasRoomFor(step.name())) throw full();
-          return scene(request, step.name());
+          Decisions.Scene scene = scene(request, step.name());
+          if (scene.standing() == null && !mayBeUnseen) requireOwn(step.name());
+          return scene;
         });
     // An entry of level 3 that finds no room does not say so.
     if (!desk.hasRoomFor(step.name())) throw full();
     watchlist(request);
+  }
+
+  /** A watch on a mistyped id, or on another bank's, would find nothing and never say why. */
+  private void requireOwn(String account) {
+    if (ledger.knows(account.getBytes(UTF_8))) return;
+    throw new ApiError(
+        404,
+        "no payment here names such an account of this bank. Only its own can be watched; for one that has had no payment yet, add unseen=true");
   }
 
   private static ApiError full() {

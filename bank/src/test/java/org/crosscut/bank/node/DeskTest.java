@@ -1,11 +1,6 @@
 package org.crosscut.bank.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import org.crosscut.site.http.Remark.Deed;
-import tools.jackson.databind.JsonNode;
-import org.crosscut.base.codec.Packed;
-import org.crosscut.protocol.Json;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -19,11 +14,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.http.Dismissals.Note;
+import org.crosscut.site.http.Remark.Deed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class DeskTest {
   private static final Note NOTE = new Note("seen", "analysis", Instant.EPOCH);
@@ -87,7 +87,8 @@ class DeskTest {
     desk.apply(new Desk.Change("R1-1", 2, NOTE));
     desk.apply(new Desk.Change("a", null, NOTE));
     desk.checkpoint(folder);
-    String note = "\"note\":{\"note\":\"seen\",\"by\":\"analysis\",\"at\":\"1970-01-01T00:00:00Z\"}";
+    String note =
+        "\"note\":{\"note\":\"seen\",\"by\":\"analysis\",\"at\":\"1970-01-01T00:00:00Z\"}";
     assertEquals(
         "{\"changes\":[{\"name\":\"a\",%s},{\"name\":\"R1-1\",\"revision\":2,%s}]}"
             .formatted(note, note),
@@ -147,7 +148,8 @@ class DeskTest {
     decide(Step.onCase(Deed.PIN, "R1-1", 1, pin), pinning(pin));
     decide(onLead(Deed.DISMISS, "R1-2", "first"), NO_PIN);
     decide(onLead(Deed.DISMISS, "R1-2", "second"), NO_PIN);
-    for (int n = 2; n < Notebook.MOST_OTHERS; n++) decide(onLead(Deed.RESTORE, "F" + n, ""), NO_PIN);
+    for (int n = 2; n < Notebook.MOST_OTHERS; n++)
+      decide(onLead(Deed.RESTORE, "F" + n, ""), NO_PIN);
     desk.checkpoint(folder);
     Desk restored = new Desk(pins);
     restored.restore(folder);

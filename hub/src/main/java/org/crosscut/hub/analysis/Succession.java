@@ -249,10 +249,15 @@ public final class Succession {
       if (successor[match.before] == NONE && !match.isSplinter && hasTakenIn(match)) {
         successor[match.before] = match.now;
         lost[match.before] = (int) was.accounts() - match.kept;
-      } else if (trail.earlierRank() == 0 && trail.splitFrom() == null) {
+      } else if (trail.splitFrom() == null && (trail.earlierRank() == 0 || partsFrom(trail, was))) {
         trails.set(match.now, trail.splittingFrom(was.trail()));
       }
     }
+  }
+
+  /** Whether it is listed by itself again, after a night as a part of the other. */
+  private boolean partsFrom(Trail trail, Listing was) {
+    return was.round() == since && was.trail().absorbed().contains(trail.ownId());
   }
 
   /** Flows that have shared some accounts all along do not merge when one of them drops out. */

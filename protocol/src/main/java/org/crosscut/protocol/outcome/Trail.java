@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param joined the accounts at all banks that it did not have then
  * @param left those that it had then and has no more
  * @param absorbed the ids of the rings that have merged into it, in this round or before
- * @param splitFrom if it is new, the earlier ring that it came from, and whose id went to another
+ * @param splitFrom if it is new or has parted again after a merge, the ring that it came from
  * @param returnedFrom the round that last listed it, if that is before the one that the {@link
  *     Lineage} names; else 0
  * @param revision it rises whenever its members change, or may have

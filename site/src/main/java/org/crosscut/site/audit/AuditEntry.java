@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param account as asked for; only a bank has calls that name one
  * @param candidate a rank
  * @param subject the lasting name of the lead, case, bank, voter or source, or the value set
+ * @param filter the query of a download that asked for a part, as in {@code cluster=3}
  * @param reason why a round was refused
  */
 public record AuditEntry(
@@ -29,6 +30,7 @@ public record AuditEntry(
     @Nullable String account,
     @Nullable Integer candidate,
     @Nullable String subject,
+    @Nullable String filter,
     @Nullable String reason) {
 
   /** The calls that are recorded, and then the steps of a round. */
@@ -86,6 +88,6 @@ public record AuditEntry(
   /** A step of a round, which no call stands behind. */
   public static AuditEntry ofRound(
       Instant at, Action step, String requestedBy, long round, @Nullable String reason) {
-    return new AuditEntry(at, step, requestedBy, null, null, round, null, null, null, reason);
+    return new AuditEntry(at, step, requestedBy, null, null, round, null, null, null, null, reason);
   }
 }

@@ -148,7 +148,7 @@ public final class Auditor {
   /** Records a call that is about to be answered. Accounts are not shown unrecorded. */
   void granted(Call call, int status) {
     Action action = call.route.audited();
-    if (action == null || write(call.entry(action, status, null))) {
+    if (action == null || call.isUnrecorded || write(call.entry(action, status, null))) {
       return;
     }
     // A change has its first line, and a full disk is just when the log needs reading.
@@ -201,6 +201,9 @@ public final class Auditor {
     floor.noteTold(excerpt.last(), level.current());
     List<Row> rows =
         excerpt.lines().stream().map(line -> new Row(line.number(), line.entry())).toList();
+    // Otherwise each page would make another, and paging would never end.
+    Call.of(request).isUnrecorded =
+        rows.stream().map(Row::entry).allMatch(line -> line.action() == Action.READ_AUDIT_LOG);
     Api.page(request, rows.size(), new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));
   }
 }

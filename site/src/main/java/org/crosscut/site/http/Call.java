@@ -20,6 +20,14 @@ public final class Call {
   private static final Set<Action> NAMING_AN_ACCOUNT =
       Set.of(Action.LOOK_UP_ACCOUNT, Action.WATCH, Action.UNWATCH);
 
+  /** Only a bank has these, so the hub keeps no caller's query. */
+  private static final Set<Action> DOWNLOADS =
+      Set.of(
+          Action.DOWNLOAD_LABELS,
+          Action.DOWNLOAD_MEMBERS,
+          Action.DOWNLOAD_FLOWS,
+          Action.DOWNLOAD_CASES);
+
   private static final String ATTRIBUTE = Call.class.getName();
 
   /** Writes a reply that may be too large to hold. */
@@ -35,6 +43,9 @@ public final class Call {
   @Nullable Long round;
   @Nullable Integer candidate;
   @Nullable String subject;
+
+  /** A read that shows nothing worth a line. */
+  boolean isUnrecorded;
 
   Call(Route route, Context request) {
     this.route = route;
@@ -69,7 +80,10 @@ public final class Call {
     candidate = rank;
   }
 
-  /** Takes no text from the request but the {@link Subjects subject} and, at a bank, an account. */
+  /**
+   * Takes no text from the request but the {@link Subjects subject} and, at a bank, an account or a
+   * filter.
+   */
   AuditEntry entry(Action action, @Nullable Integer status, @Nullable String reason) {
     String account = NAMING_AN_ACCOUNT.contains(action) ? Parameters.account(request) : null;
     return new AuditEntry(
@@ -82,7 +96,17 @@ public final class Call {
         cutOff(account),
         candidate,
         cutOff(subject),
+        DOWNLOADS.contains(action) ? cutOff(query()) : null,
         reason);
+  }
+
+  /** As the handler reads it, however it was encoded. */
+  private @Nullable String query() {
+    return request.queryParamMap().entrySet().stream()
+        .filter(parameter -> !parameter.getKey().isEmpty())
+        .map(parameter -> parameter.getKey() + "=" + String.join(",", parameter.getValue()))
+        .reduce((first, next) -> first + "&" + next)
+        .orElse(null);
   }
 
   private static @Nullable String cutOff(@Nullable String text) {

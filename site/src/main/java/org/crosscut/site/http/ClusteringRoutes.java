@@ -6,15 +6,29 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
+import org.jspecify.annotations.Nullable;
 
 /** What every site serves about a clustering. None of it names an account. */
 public final class ClusteringRoutes {
   private record Summed(long clustering, boolean stale, @JsonUnwrapped Summary summary) {}
 
   private record Kept(
-      long id, Instant requestedAt, int k, String method, String weights, long vertices) {
+      long id,
+      Instant requestedAt,
+      @Nullable String newestDay,
+      int k,
+      String method,
+      String weights,
+      long vertices) {
     static Kept of(Manifest m) {
-      return new Kept(m.id(), m.requestedAt(), m.k(), m.method(), m.weights(), m.vertices());
+      // Only this site's own cut can have one.
+      String newestDay =
+          m.cuts().values().stream()
+              .flatMap(cut -> Stream.ofNullable(cut.newestDay()))
+              .findAny()
+              .orElse(null);
+      return new Kept(
+          m.id(), m.requestedAt(), newestDay, m.k(), m.method(), m.weights(), m.vertices());
     }
   }
 

@@ -1,13 +1,13 @@
 package org.crosscut.site.http;
 
-import org.crosscut.protocol.outcome.Flow;
-import java.util.function.Function;
 import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.protocol.outcome.Trail;
 import org.jspecify.annotations.Nullable;
 

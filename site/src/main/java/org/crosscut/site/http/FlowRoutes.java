@@ -149,7 +149,9 @@ public final class FlowRoutes {
         dismissals.standing(Dismissals.Lead.flow(table.trails().get(rank - 1)));
     standing.all().show(request);
     Row row = row(table, picked.banks(), rank, standing.dismissed());
-    Api.json(request, new One(picked.id(), picked.stale(), row, standing.others(), standing.all().ifAny()));
+    Api.json(
+        request,
+        new One(picked.id(), picked.stale(), row, standing.others(), standing.all().ifAny()));
   }
 
   private Dismissals.@Nullable Note noteOn(FlowTable table, int rank) {

@@ -1,12 +1,12 @@
 package org.crosscut.site.http;
 
-import org.jspecify.annotations.Nullable;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Dismissals.Note;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The notes on a lead, an account or a case, the oldest first. A reply that shows them has their

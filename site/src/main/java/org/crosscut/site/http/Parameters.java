@@ -2,6 +2,7 @@ package org.crosscut.site.http;
 
 import io.javalin.http.Context;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ public final class Parameters {
 
   static Optional<Long> optionalLong(Context request, String name) {
     return Optional.ofNullable(request.queryParam(name)).map(text -> parse(name, text, 18));
+  }
+
+  /** In the query, and false if it is absent. */
+  public static boolean flag(Context request, String name) {
+    return choice(request, name, List.of("true", "false")).map(Boolean::valueOf).orElse(false);
   }
 
   /** One of some words, in the query. */

@@ -1,9 +1,9 @@
 package org.crosscut.site.http;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.crosscut.site.http.Dismissals.Note;
 import org.jspecify.annotations.Nullable;

@@ -147,7 +147,17 @@ class AuditFloorTest {
   private static long appendTo(AuditTrail trail) throws IOException {
     trail.append(
         new AuditEntry(
-            Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, "a", null, null, null),
+            Instant.EPOCH,
+            Action.LOOK_UP_ACCOUNT,
+            "ann",
+            "::1",
+            200,
+            1L,
+            "a",
+            null,
+            null,
+            null,
+            null),
         3);
     long startMillis = System.currentTimeMillis();
     while (System.currentTimeMillis() <= startMillis) Thread.onSpinWait();

@@ -36,7 +36,17 @@ class AuditTrailTest {
 
   private static AuditEntry lookUp(String account) {
     return new AuditEntry(
-        Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, account, null, null, null);
+        Instant.EPOCH,
+        Action.LOOK_UP_ACCOUNT,
+        "ann",
+        "::1",
+        200,
+        1L,
+        account,
+        null,
+        null,
+        null,
+        null);
   }
 
   private static List<Long> numbers(AuditTrail.Excerpt excerpt) {
@@ -153,7 +163,17 @@ class AuditTrailTest {
         AuditLine.of(
             1,
             new AuditEntry(
-                Instant.EPOCH, Action.LIMIT_NAMES, "ann", "::1", 200, null, null, null, "9", null));
+                Instant.EPOCH,
+                Action.LIMIT_NAMES,
+                "ann",
+                "::1",
+                200,
+                null,
+                null,
+                null,
+                "9",
+                null,
+                null));
     assertFalse(line.encode(2).contains("\"action\""));
     assertTrue(line.encode(3).contains("\"action\":\"limit_names\""));
     assertEquals(Optional.of(line), AuditLine.decode(line.encode(2)));

@@ -71,7 +71,7 @@ function resultsOf(view) {
       { title: 'Ring candidate', cell: candidate },
       { title: 'Flows', cell: flows },
       ...(lookUps.some(({ label }) => label?.notes) ? [notes] : []),
-      { title: 'Watchlist', cell: ({ account, label }) => watchControl(account, label?.etag) },
+      { title: 'Watchlist', cell: ({ account, label }) => watchControl(view, account, label?.etag) },
     ],
     lookUps,
   );

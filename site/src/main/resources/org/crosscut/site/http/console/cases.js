@@ -49,8 +49,9 @@ export async function casePage(view) {
   const { name, id, clustering, requested_at, banks, notes, listing, evidence, watched = [], etag } = whole;
   for (const { account } of evidence.nodes ?? []) markWatched(account, watched.includes(account));
   const then = { ...view, manifest: { id: clustering, cuts: Object.fromEntries(banks.map((bank) => [bank, {}])) } };
-  const save = (what) =>
-    downloadButton(`Download ${what}`, `case-${what}.csv`, { case: name }, `${name}-${view.site}-${what}.csv`);
+  const download = (what, file, query = {}) =>
+    downloadButton(`Download ${what}`, file, { case: name, ...query }, `${name}-${view.site}-${what}.csv`);
+  const save = (what) => download(what, `case-${what}.csv`, what === 'members' ? { departed: true } : {});
   const unpin = askingButton({
     label: 'Unpin',
     title: `Unpin ${name}`,
@@ -68,7 +69,7 @@ export async function casePage(view) {
       link(href(pathOfId(id)), `Open ${id} in the newest clustering`),
     ),
     behindCaution(whole),
-    decisionsCard(stateLine(el('strong', {}, 'It is pinned.')), unpin, noteList(notes, { id })),
+    decisionsCard(stateLine(el('strong', {}, 'It is pinned.')), [download('summary', 'cases.csv'), unpin], noteList(notes, { id })),
     isRingId(id)
       ? [
           figures(...groupFigures(listing)),

@@ -3,7 +3,7 @@
 import { href } from './address.js';
 import { get } from './api.js';
 import { el } from './dom.js';
-import { count, moment } from './format.js';
+import { count, day, moment } from './format.js';
 import { heading, link } from './parts.js';
 import { table } from './table.js';
 
@@ -13,6 +13,7 @@ export async function clusteringsPage(view) {
     view.roles.includes('analysis')
       ? link(href('', { in: id }), `Clustering ${id}`)
       : `Clustering ${id}`;
+  const booked = { title: `Booked at ${view.site} up to`, cell: (row) => row.newest_day && day(row.newest_day) };
   return [
     heading(
       'Kept clusterings',
@@ -24,7 +25,8 @@ export async function clusteringsPage(view) {
       table(
         [
           { title: 'Id', cell: name },
-          { title: 'Transfers up to', cell: (row) => moment(row.requested_at) },
+          { title: 'Asked for', cell: (row) => moment(row.requested_at) },
+          ...(clusterings.some((row) => row.newest_day) ? [booked] : []),
           { title: 'Accounts', numeric: true, cell: (row) => count(row.vertices) },
           { title: 'Clusters', numeric: true, cell: (row) => count(row.k) },
           { title: 'Method', cell: (row) => row.method },

@@ -4,6 +4,7 @@ import { hrefIn } from './address.js';
 import { get } from './api.js';
 import { bankLegend, bankMix } from './bars.js';
 import { candidateColumns, clusterColumns, clusterName, groupFigures } from './columns.js';
+import { dismissedColumn } from './decisions.js';
 import { el } from './dom.js';
 import { capitalized, count } from './format.js';
 import {
@@ -77,6 +78,7 @@ export async function clusterPage(view) {
   const cluster = await get(`${view.base}/clusters/${encodeURIComponent(view.address.item)}`);
   const inside = await get(`${view.base}/candidates`, {
     cluster: cluster.cluster,
+    dismissed: view.atBank ? 'show' : null,
     limit: LISTED_CANDIDATES,
   });
   const { clusterings } = await get('clusterings');
@@ -121,15 +123,17 @@ function lineage({ since, change, from }, kept) {
 
 function candidatesInside(view, { cluster }, page) {
   const { total, candidates } = page;
-  const rows = candidates.map((row, at) => ({ ...row, from: { cluster, at } }));
+  const list = { cluster, dismissed: view.atBank ? 'show' : null };
+  const rows = candidates.map((row, at) => ({ ...row, from: { ...list, at } }));
+  const dismissals = candidates.some((row) => row.dismissed) ? [dismissedColumn] : [];
   const all =
     total > candidates.length &&
-    link(hrefIn(view, 'candidates', { cluster }), `All ${count(total)}`);
+    link(hrefIn(view, 'candidates', list), `All ${count(total)}`);
   return card(
     'Ring candidates here',
     all,
     total === 0
       ? empty('No ring candidate has most of its accounts here.')
-      : table(Object.values(candidateColumns(view, page)), rows),
+      : table([...Object.values(candidateColumns(view, page)), ...dismissals], rows),
   );
 }

@@ -5,7 +5,7 @@
  */
 
 import { href } from './address.js';
-import { get, post, queryOf } from './api.js';
+import { ApiError, get, post, queryOf } from './api.js';
 import { el, fill } from './dom.js';
 import { caseName, inBrief, noteList, signed } from './notes.js';
 import { accountId, link, note } from './parts.js';
@@ -50,7 +50,15 @@ export function forgetWatched() {
  * A button that puts the account on the watchlist or, if it is known to be there, a link to that.
  * `etag` is that of the account's notes, if the page shows them.
  */
-export function watchControl(account, etag = NO_NOTES) {
+export function watchControl(view, account, etag = NO_NOTES) {
+  let unseen = null;
+  const submit = (body, seen, isRepeated) =>
+    post(`watchlist/add${queryOf({ account, unseen: isRepeated ? unseen : null })}`, body, seen).catch((error) => {
+      if (error.status !== 404) throw error;
+      unseen = true;
+      const detail = `no payment names such an account of ${view.site}. Go on only if it is one, and has had none yet`;
+      throw new ApiError(404, detail, false, { notes: [], etag: seen });
+    });
   const done = link(href('watchlist'), 'Watched');
   const then = () => {
     watched.add(account);
@@ -66,7 +74,8 @@ export function watchControl(account, etag = NO_NOTES) {
       'To follow its payments, this bank asks the banks at their other ends, so those can tell that it is ' +
       'watched. Only this bank sees the flow.',
     etag,
-    submit: (body, seen) => post(`watchlist/add${queryOf({ account })}`, body, seen),
+    submit,
+    replaces: !view.keepsNotes && 'watch',
     then,
     giveWay: ({ notes }) => notes.some(({ stands }) => stands) && then(),
   });
@@ -144,6 +153,7 @@ export function decisions(view, kind, lead) {
       }),
       button('Dismiss', 'dismiss', {
         text: `It stays off the list at ${view.site} until its members change. Other banks still see it.`,
+        replaces: !view.keepsNotes && 'dismiss',
         ...(dismissed && again('dismissed')),
       }),
       button('Restore', 'restore', {

@@ -1,7 +1,7 @@
 /** @fileoverview This bank's part of a ring candidate: its members, their payments, and the files. */
 
 import { hrefIn } from './address.js';
-import { getExactly } from './api.js';
+import { get, getExactly } from './api.js';
 import { bankColour, bankName } from './bars.js';
 import { el } from './dom.js';
 import { count, exact, plural, weight } from './format.js';
@@ -25,8 +25,13 @@ export async function evidence(view, candidate, mergedId) {
   if (!Object.hasOwn(candidate.accounts_by_bank, view.site) && !(candidate.left > 0) && !candidate.absorbed) {
     return noneHere(view, {});
   }
-  const path = `${view.base}/candidates/${mergedId ?? candidate.rank}`;
+  const path = `${view.base}/candidates/${candidate.rank}`;
   const part = await getExactly(`${path}/members`);
+  // The candidate's own evidence names those that were left behind only in the round of the merge.
+  if (mergedId && !part.left_behind?.some(({ ring }) => ring === mergedId)) {
+    const { left = [] } = await get(`${view.base}/candidates/${mergedId}/members`);
+    part.left_behind = [...(part.left_behind ?? []), ...left.map((account) => ({ account, ring: mergedId }))];
+  }
   const name = `${candidate.id ?? `candidate-${candidate.rank}`}-clustering-${candidate.clustering}`;
   const save = (what) =>
     downloadButton(`Download ${what}`, `${path}/${what}.csv`, {}, `${name}-${view.site}-${what}.csv`);

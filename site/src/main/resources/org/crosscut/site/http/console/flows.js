@@ -6,7 +6,7 @@ import { bankLegend, bankMix, bankName } from './bars.js';
 import { flowColumns } from './columns.js';
 import { decisions, dismissedColumn, markWatched, pastDecisions, watchControl } from './decisions.js';
 import { el } from './dom.js';
-import { capitalized, count, day, exact, moment, sumOf } from './format.js';
+import { capitalized, count, day, exact, moment, plural, sumOf } from './format.js';
 import { bankFilter, changeFilter, dismissedFilter, idForm, movesSince, neighbours } from './leads.js';
 import {
   accountId,
@@ -183,11 +183,14 @@ export function flowBody(view, flow, evidence, save) {
       flowPicture(view, evidence),
       note(
         `Filled boxes are accounts at ${view.site}. Dashed arrows run between other banks’ accounts, `,
-        'so their amounts and dates are not known here. Every bank in it sees the same numbers in this clustering.',
+        'so their amounts and dates are not known here. ',
+        flow.list === 'watched'
+          ? `Only ${view.site} sees this flow.`
+          : 'Every bank in it sees the same numbers in this clustering.',
       ),
     ),
     card(`Payments at ${view.site}`, save('payments'), paymentTable(view, evidence)),
-    card(`Accounts at ${view.site}`, save('members'), accountTable(evidence)),
+    card(`Accounts at ${view.site}`, save('members'), accountTable(view, evidence)),
   ];
 }
 
@@ -221,12 +224,13 @@ function paymentTable(view, evidence) {
     { title: 'Transfers', numeric: true, cell: (row) => count(row.transfers) },
   ];
   return [
+    el('p', {}, `${plural(rows.length, 'payment')}, the earliest first.`),
     el('div', { class: 'tall', tabindex: 0 }, table(shown, rows)),
     note('Each row is the exact sum of a pair’s transfers on one day, in the weeks that were searched.'),
   ];
 }
 
-function accountTable(evidence) {
+function accountTable(view, evidence) {
   const payments = paymentsOf(evidence);
   const sum = (title, end) => ({
     title,
@@ -235,13 +239,15 @@ function accountTable(evidence) {
       exact(sumOf(payments.filter((one) => one[end] === number).map(({ amount }) => amount))),
   });
   const name = (row) => [el('span', { class: 'note number' }, `#${row.number} `), accountId(row.account)];
-  return table(
-    [
-      { title: 'Account', cell: name },
-      sum('Received in this flow', 'to'),
-      sum('Paid in this flow', 'from'),
-      { title: 'Watchlist', cell: (row) => watchControl(row.account) },
-    ],
-    evidence.nodes.map((node, number) => ({ ...node, number })).filter((node) => 'account' in node),
-  );
+  const shown = [
+    { title: 'Account', cell: name },
+    sum('Received in this flow', 'to'),
+    sum('Paid in this flow', 'from'),
+    { title: 'Watchlist', cell: (row) => watchControl(view, row.account) },
+  ];
+  return [
+    table(shown, evidence.nodes.map((node, number) => ({ ...node, number })).filter((node) => 'account' in node)),
+    evidence.omitted && el('p', { class: 'caution' }, evidence.omitted),
+    note('These sums leave out an account’s other payments, such as its usual ones and any with non-members.'),
+  ];
 }

@@ -7,6 +7,7 @@
  *   unlisted, clusters, accounts, watchlist,
  *   cases, rounds, clusterings                 the pages
  *   leads, decisions, notes, question          what flows and candidates share
+ *   freshness                                  how new the transfers are
  *   picture, layers                            the drawing of a flow
  *   frame, notices                             what surrounds them
  *   parts, table, columns, bars, scatter, ring what they are made of

@@ -82,7 +82,7 @@ function banners(status, view) {
         'stale',
         'Stale.',
         whyStale(status),
-        ` Clustering ${manifest.id} is complete, but only up to ${moment(manifest.requested_at)}.`,
+        ` Clustering ${manifest.id} is complete, but has nothing that was saved after ${moment(manifest.requested_at)}.`,
       ),
     superseded &&
       banner(

@@ -5,7 +5,8 @@ import { get } from './api.js';
 import { bankColour, bankLegend, bankName, bar, bars } from './bars.js';
 import { candidateColumns, clusterName, flowColumns, unitOf } from './columns.js';
 import { el } from './dom.js';
-import { ago, amount, bytes, compact, count, moment, percent, plural, ratio, roundedSum, seconds } from './format.js';
+import { amount, bytes, compact, count, percent, plural, ratio, roundedSum, seconds } from './format.js';
+import { freshness, stalledFeeds } from './freshness.js';
 import { card, columns, empty, figures, heading, link, note } from './parts.js';
 import { scatter } from './scatter.js';
 import { table } from './table.js';
@@ -27,9 +28,10 @@ export async function overviewPage(view) {
   return [
     heading(
       `Clustering ${manifest.id}`,
-      `Transfers up to ${moment(manifest.requested_at)} (${ago(manifest.requested_at)}), `,
-      `weighted by ${manifest.weights === 'log' ? 'log of amount' : manifest.weights}.`,
+      freshness(view),
+      `Weighted by ${manifest.weights === 'log' ? 'log of amount' : manifest.weights}.`,
     ),
+    await stalledFeeds(view, summary.since),
     headline(manifest, summary),
     manifest.solver && soundness(manifest),
     flows.total > 0 && topFlows(view, flows, summary),

@@ -27,20 +27,21 @@ function crowdsOf({ nodes, arrows }) {
   return [...parts.values()].flatMap((all) => (all.length < LEAST_CROWD ? all.map((one) => [one]) : [all]));
 }
 
-function box(view, nodes, numbers, { x, y }) {
+function box(view, { nodes, around }, numbers, { x, y }) {
   const { account } = nodes[numbers[0]];
   const banks = [...new Set(numbers.map((number) => nodes[number].bank))];
   const name = numbers.length > 1 ? plural(numbers.length, 'account') : `Account #${numbers[0]}`;
+  const isWatched = account !== undefined && account === around;
   const lines =
     account === undefined
       ? [name, banks.length > 1 ? `at ${plural(banks.length, 'bank')}` : shortened(banks[0])]
-      : [shortened(account), `#${numbers[0]} · here`];
+      : [shortened(account), `#${numbers[0]} · ${isWatched ? 'watched' : 'here'}`];
   const told = (number) => `#${number}: ${account ?? 'an account'} at ${nodes[number].bank}`;
   const sheet = (shift) => svg('rect', { x: x - BOX.width / 2 + shift, y: y - BOX.height / 2 - shift, ...BOX, rx: 6 });
   const colour = banks.length > 1 ? 'var(--muted)' : bankColour(view, banks[0]);
   return svg(
     'g',
-    { class: account === undefined ? 'node' : 'node own', style: { '--colour': colour } },
+    { class: account === undefined ? 'node' : `node own${isWatched ? ' watched' : ''}`, style: { '--colour': colour } },
     svg('title', {}, numbers.map(told).join('\n')),
     numbers.length > 1 && sheet(4),
     sheet(0),
@@ -96,7 +97,7 @@ function firstPayer(arrows) {
   return dated[0]?.from ?? 0;
 }
 
-export function flowPicture(view, { nodes, arrows }) {
+export function flowPicture(view, { nodes, arrows, around }) {
   const crowds = crowdsOf({ nodes, arrows });
   const boxOf = (node) => crowds.findIndex(([first]) => first === node);
   const drawn = arrows
@@ -122,7 +123,7 @@ export function flowPicture(view, { nodes, arrows }) {
       { viewBox, style, role: 'img', 'aria-label': words },
       svg('defs', {}, arrowhead()),
       routes.map(line),
-      crowds.map((numbers, i) => box(view, nodes, numbers, boxes[i])),
+      crowds.map((numbers, i) => box(view, { nodes, around }, numbers, boxes[i])),
       routes.filter(({ place }) => place).map(label),
     ),
   );

@@ -19,8 +19,9 @@ export function forgetDrafts() {
  *
  * `about` names the lead, case or account, and `wants` says if a note is required, optional or none.
  * `submit` also gets the tag of the notes that the reader has seen: at first `etag`, and after a
- * conflict that of the notes in the dialog. `giveWay` gets the conflict if the reader then leaves it.
- * A `final` conflict cannot be overruled. A button that is `off` says why, and does nothing.
+ * conflict that of the notes in the dialog; and whether there was one. `giveWay` gets the conflict if
+ * the reader then leaves it. A `final` one cannot be overruled, and overruling another deletes a note
+ * whose action is `replaces`. A button that is `off` says why, and does nothing.
  */
 export function askingButton(question) {
   const { label, about, off } = question;
@@ -30,7 +31,7 @@ export function askingButton(question) {
   return el('button', { class: 'plain', 'data-focus': key, 'data-asks': true, ...state, on: { click } }, label);
 }
 
-function ask({ label, title, text, wants = 'required', etag, submit, then, giveWay = then, final }, key) {
+function ask({ label, title, text, wants = 'required', etag, submit, then, giveWay = then, final, replaces }, key) {
   let conflict = null;
   const keepDraft = () => drafts.set(key, field.value);
   const field = el('textarea', { required: wants === 'required', rows: 4, on: { input: keepDraft } });
@@ -48,7 +49,7 @@ function ask({ label, title, text, wants = 'required', etag, submit, then, giveW
       if (length > MOST_NOTE_CHARS) {
         throw new Error(`the note has ${length} characters, and may have ${MOST_NOTE_CHARS}`);
       }
-      await submit({ note: field.value }, conflict?.etag ?? etag);
+      await submit({ note: field.value }, conflict?.etag ?? etag, conflict !== null);
       drafts.delete(key);
       conflict = null;
       dialog.close();
@@ -59,8 +60,13 @@ function ask({ label, title, text, wants = 'required', etag, submit, then, giveW
       confirm.disabled = Boolean(error.conflict && final && error.status === 409);
       if (error.conflict) {
         ({ conflict } = error);
-        fill(standing, noteList(conflict.notes) || note('No note stands now.'));
-        standing.firstChild.scrollTop = standing.firstChild.scrollHeight;
+        const isAtRisk = conflict.notes.some(({ action }) => action === replaces);
+        fill(
+          standing,
+          noteList(conflict.notes) || (error.status === 412 && note('No note stands now.')),
+          isAtRisk && note('Going ahead replaces the note of that kind, since this bank is not at level 4 yet.'),
+        );
+        standing.querySelector('li:last-child')?.scrollIntoView({ block: 'nearest' });
         if (!confirm.disabled) confirm.textContent = `${label} all the same`;
       }
       // A second Enter must not overrule what has only just been shown.

@@ -18,7 +18,7 @@ export async function watchlistPage(view) {
     if (row.flows) return [flowLinks(clustering, row.flows), row.omitted && note(row.omitted)];
     const since = row.notes[row.notes.findLastIndex(({ action }) => action === 'unwatch') + 1] ?? row;
     const isNew = !(Date.parse(since.at) < Date.parse(view.manifest?.requested_at));
-    return note(isNew ? 'awaits the next round' : 'none: no new payment of it was found');
+    return note(isNew ? 'awaits the next round' : 'none: it has no new payment with a member bank');
   };
   const remove = ({ account, etag }) =>
     askingButton({
