@@ -46,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ConsumeCommand.class,
       RoundCommand.class,
       CancelCommand.class,
+      TimelineCommand.class,
       ExportCommand.class,
       ReconcileCommand.class,
       StartCommand.class,

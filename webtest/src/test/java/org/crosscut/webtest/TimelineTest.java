@@ -1,19 +1,26 @@
 package org.crosscut.webtest;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.microsoft.playwright.Locator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.protocol.timeline.Timeline;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,9 +69,11 @@ class TimelineTest {
             voter + " waits for west alone",
             () -> standing(hub, voter, id).path("waiting_for").toString().equals("[\"west\"]"));
       }
+      Consortium.await(
+          "the hub waits for uploads",
+          () -> standing(hub, "hub-1", id).at("/sites/hub/stage").asString("").equals("sparsify"));
       JsonNode sites = consortium.at("hub").json("/v1/rounds/" + id).path("sites");
       assertEquals(List.of("east", "west", "hub"), List.copyOf(sites.propertyNames()));
-      assertEquals("sparsify", sites.at("/hub/stage").asString());
       assertTrue(sites.at("/east/seconds").asDouble() > 0, sites.toString());
     } finally {
       consortium.cluster().setEnginePaused("west-1", false);
@@ -105,6 +114,91 @@ class TimelineTest {
         awaitEnd(id);
       }
     }
+  }
+
+  @Test
+  void aPublishedRoundsTimelineHasEverySiteAndOutlivesTheHub() {
+    long id = consortium.round(2).id();
+    String path = "/v1/rounds/" + id + "/timeline";
+    Timeline timeline = consortium.at("hub").get(path).orFail().as(Timeline.class);
+    assertEquals(
+        List.of(1, 1, 3), timeline.sites().values().stream().map(Timeline.Site::machines).toList());
+    assertTrue(
+        site(timeline, "hub").shares().getOrDefault("no_work", 0.0) > 0, "idle voters count");
+    assertTrue(
+        requireNonNull(site(timeline, "west").roundTripSeconds()) >= 0.15, "the link takes 160 ms");
+    Timeline.Phase read = phase(timeline, "banks", "read");
+    assertEquals(2, read.machines());
+    assertTrue(
+        requireNonNull(read.last()) <= requireNonNull(phase(timeline, "hub", "score").last()),
+        timeline.toString());
+    assertTrue(requireNonNull(timeline.limit()).seconds() >= 8 * 0.15, timeline.toString());
+    try (Chromium browser = new Chromium(consortium.entry("hub"))) {
+      browser.open("#token=" + consortium.token("hub", "analysis"), "Clustering " + id);
+      browser.open("#/rounds", "Rounds");
+      browser.page().getByTitle("Where the time went").first().click();
+      browser.awaitHeading("Round " + id);
+      assertThat(browser.page().locator(".lanes span[title^='read:']")).hasCount(2);
+      assertThat(browser.card("The limit")).containsText("to the farthest bank");
+      browser.photograph("timeline");
+    }
+
+    String[] voters = {"hub-1", "hub-2", "hub-3"};
+    Consortium.await(
+        "each voter has saved it",
+        () ->
+            Stream.of(voters)
+                .allMatch(voter -> savedText(voter, id).matches("(?s)(?=.*east-1).*west-1.*")));
+    consortium.cluster().kill(voters);
+    Stream.of(voters).forEach(consortium.cluster()::launch);
+    consortium.cluster().awaitHealthy(Consortium.PATIENCE);
+    Timeline later = consortium.at("hub").get(path).orFail().as(Timeline.class);
+    assertEquals(2, phase(later, "banks", "read").machines());
+    assertEquals(site(timeline, "west").cores(), site(later, "west").cores());
+  }
+
+  @Test
+  void aRoundThatASilentBankEndsNamesIt() {
+    consortium.cluster().setEnginePaused("west-1", true);
+    long id = consortium.cluster().client().startRound(RoundRequest.of(2));
+    String path = "/v1/rounds/" + id + "/timeline";
+    consortium.cluster().pause("west-1");
+    try {
+      consortium.at("hub").expect(409, path);
+      awaitEnd(id);
+      Timeline timeline = consortium.at("hub").get(path).orFail().as(Timeline.class);
+      assertEquals("refused", timeline.state());
+      assertFalse(site(timeline, "west").measured());
+      assertTrue(site(timeline, "west").silentSeconds() > 6, timeline.toString());
+      assertEquals(List.of("hub"), phase(timeline, "hub", "sparsify").unfinished());
+    } finally {
+      consortium.cluster().resume("west-1");
+      consortium.cluster().setEnginePaused("west-1", false);
+      consortium.cluster().awaitHealthy(Consortium.PATIENCE);
+    }
+    Consortium.await(
+        "east has told its times",
+        () -> consortium.at("hub").json(path).at("/sites/east/measured").asBoolean());
+  }
+
+  private String savedText(String voter, long id) {
+    Path file = consortium.cluster().data(voter).resolve("timelines", "%012d".formatted(id));
+    try {
+      return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Timeline.Site site(Timeline timeline, String name) {
+    return requireNonNull(timeline.sites().get(name));
+  }
+
+  private static Timeline.Phase phase(Timeline timeline, String where, String stage) {
+    return timeline.phases().stream()
+        .filter(phase -> phase.where().equals(where) && phase.stage().equals(stage))
+        .findAny()
+        .orElseThrow();
   }
 
   private void awaitEnd(long id) {

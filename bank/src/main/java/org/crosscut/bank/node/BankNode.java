@@ -23,6 +23,7 @@ import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
+import org.crosscut.site.timeline.Informant;
 
 /** Starts a node of a bank. */
 public final class BankNode {
@@ -46,6 +47,7 @@ public final class BankNode {
       MarkBook book = new MarkBook(node.path("watermarks"), config.banks().size());
       BankRole role = new BankRole(config, ledger, currency, node.path("origin"), book);
       var voter = Voter.start(node, worker, role);
+      voter.admit(new Informant(voter));
       voter.log().watch(node.path("ledger"));
       ledger.onDamage(voter.log()::reportDamage);
       role.servedBy(voter);

@@ -1,10 +1,14 @@
 package org.crosscut.hub.node;
 
 import io.javalin.http.Context;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.crosscut.hub.round.AuditGraph;
+import org.crosscut.hub.timeline.Timelines;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.timeline.Timeline;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
@@ -28,13 +32,18 @@ final class HubRoutes {
 
   private HubRoutes() {}
 
-  static void add(Api api, ServedClusterings servedClusterings, RoundDesk desk) {
+  static void add(
+      Api api, ServedClusterings servedClusterings, RoundDesk desk, Timelines timelines) {
     api.post("/v1/rounds", Api.ADMIN, Action.REQUEST_ROUND, request -> open(desk, request));
-    api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, request -> list(desk, request));
+    api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, request -> list(desk, timelines, request));
     api.get(
         "/v1/rounds/{id}",
         Api.ANALYSIS_OR_ADMIN,
-        request -> Api.json(request, desk.inDetail(standing(desk, request))));
+        request -> Api.json(request, inDetail(standing(desk, request), timelines)));
+    api.get(
+        "/v1/rounds/{id}/timeline",
+        Api.ANALYSIS_OR_ADMIN,
+        request -> Api.json(request, timeline(standing(desk, request), timelines)));
     api.post(
         "/v1/rounds/{id}/cancel", Api.ADMIN, Action.CANCEL_ROUND, request -> cancel(desk, request));
     api.get(
@@ -64,16 +73,36 @@ final class HubRoutes {
     Api.json(request.status(202), Map.of("id", id));
   }
 
-  private static void list(RoundDesk desk, Context request) {
+  private static void list(RoundDesk desk, Timelines timelines, Context request) {
     Paging paging = Paging.of(request);
     ServedClusterings.sayIfBehind(request, desk.mayBeBehind());
     List<RoundDesk.Standing> all = desk.rounds();
     Api.json(
-        request, new Page(all.size(), paging.rows(all.size(), row -> desk.inDetail(all.get(row)))));
+        request,
+        new Page(all.size(), paging.rows(all.size(), row -> inDetail(all.get(row), timelines))));
   }
 
   private static RoundDesk.Standing standing(RoundDesk desk, Context request) {
     return desk.round(request.pathParam("id"));
+  }
+
+  private static RoundDesk.Standing inDetail(RoundDesk.Standing round, Timelines timelines) {
+    return round.stage() == null
+        ? round
+        : timelines.view(round.id()).map(round::with).orElse(round);
+  }
+
+  private static Timeline timeline(RoundDesk.Standing round, Timelines timelines) {
+    if (round.stage() != null) throw new ApiError(409, "round " + round.id() + " is still running");
+    Instant began = round.requestedAt();
+    Instant ended = round.endedAt();
+    Optional<Timeline> found =
+        began == null || ended == null
+            ? Optional.empty()
+            : timelines.of(round.id(), began, ended, round.reason());
+    return found.orElseThrow(() ->
+        new ApiError(
+            404, "no voter of this hub that is in reach has a timeline of round " + round.id()));
   }
 
   private static void cancel(RoundDesk desk, Context request) {

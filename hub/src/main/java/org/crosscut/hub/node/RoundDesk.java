@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.Sha256;
-import org.crosscut.hub.timeline.Lookout;
+import org.crosscut.hub.timeline.Timelines;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
@@ -74,7 +74,7 @@ final class RoundDesk {
       @Nullable Instant requestedAt,
       String requestedBy,
       @Nullable Instant endedAt,
-      @Nullable Map<String, Lookout.Site> sites,
+      @Nullable Map<String, Timelines.Site> sites,
       @Nullable List<String> waitingFor) {
     static Standing of(Ended round) {
       String state = round.refusal() == null ? "published" : "refused";
@@ -98,7 +98,7 @@ final class RoundDesk {
       return new Standing(id, "running", null, stage, at, by, null, null, null);
     }
 
-    Standing with(Lookout.View view) {
+    Standing with(Timelines.View view) {
       return new Standing(
           id,
           state,
@@ -119,10 +119,8 @@ final class RoundDesk {
   private final Voter<HubState, HubEvent, Coordinator.Result> voter;
   private final NodeConfig config;
   private final Jury jury;
-  private final Lookout lookout;
 
-  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter, Jury jury, Lookout lookout) {
-    this.lookout = lookout;
+  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter, Jury jury) {
     this.jury = jury;
     this.voter = voter;
     this.config = voter.node().config();
@@ -335,11 +333,6 @@ final class RoundDesk {
         .filter(round -> state.isHeard(round.id))
         .map(round -> state.awaitsFigures(round.id) ? round.stillPublishing() : round)
         .toList();
-  }
-
-  /** With its sites, if it is running and the leader tells. */
-  Standing inDetail(Standing round) {
-    return round.stage == null ? round : lookout.view(round.id).map(round::with).orElse(round);
   }
 
   /** Whether this voter may not have heard of the latest rounds. */

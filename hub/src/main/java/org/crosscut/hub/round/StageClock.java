@@ -22,6 +22,11 @@ final class StageClock implements Progress {
   }
 
   @Override
+  public Span span(String name) {
+    return listener.span(name);
+  }
+
+  @Override
   public void expect(long heapBytes) {
     listener.expect(heapBytes);
   }

@@ -76,6 +76,10 @@ final class Banks {
     return hearing.silentMillis(bank, nowMillis);
   }
 
+  long millisSinceData(int bank) {
+    return millisSinceData.applyAsLong(bank);
+  }
+
   Silence silence(long nowMillis) {
     return hearing.silence(circle.banks(), millisSinceData, nowMillis);
   }

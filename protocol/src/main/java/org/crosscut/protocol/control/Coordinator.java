@@ -224,7 +224,12 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public Optional<Outlook> outlook(HubState state, long nowMillis) {
     Outlook.Site own = new Outlook.Site(stage(state), false, 0, effects.level());
-    return Optional.of(Outlook.of(state, budget.circle(), banks, pace, site, own, nowMillis));
+    Current round = state.current();
+    long room =
+        round == null
+            ? 0
+            : budget.room(round.spec()) - effects.tally().traffic().total() - effects.unsentBytes();
+    return Optional.of(Outlook.of(state, budget.circle(), banks, pace, site, own, room, nowMillis));
   }
 
   @Override

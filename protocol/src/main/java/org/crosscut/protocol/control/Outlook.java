@@ -10,9 +10,13 @@ import org.crosscut.protocol.control.HubState.Current;
  *
  * @param round the one that is running, or 0
  * @param sites by number, this hub included
+ * @param spareBytes of the round's bound, beyond all that is sent, queued or kept
  */
-public record Outlook(long round, SortedMap<Integer, Site> sites) {
+public record Outlook(long round, SortedMap<Integer, Site> sites, long spareBytes) {
   public static final String DONE = "done";
+
+  /** A bank's kernel may hold seconds' worth of what the bank takes for sent. */
+  private static final long FLOWING_MILLIS = 500;
 
   /**
    * One site.
@@ -26,17 +30,29 @@ public record Outlook(long round, SortedMap<Integer, Site> sites) {
 
   /** The hub counts as awaited only once no bank is, since it merges uploads as they come. */
   static Outlook of(
-      HubState state, Circle circle, Banks banks, Pace pace, int hub, Site own, long nowMillis) {
+      HubState state,
+      Circle circle,
+      Banks banks,
+      Pace pace,
+      int hub,
+      Site own,
+      long roomBytes,
+      long nowMillis) {
     Current round = state.current();
     long id = round == null ? 0 : round.spec().round();
     SortedMap<Integer, Site> sites = new TreeMap<>();
+    long spareBytes = roomBytes;
     for (int bank : circle.banks()) {
       Optional<Report> report = banks.report(bank);
       long silentMillis = Hearing.unusual(banks.silentMillis(bank, nowMillis), pace.isSparing());
       Optional<Report> joined = report.filter(told -> told.attempt().round() == id);
       String stage = id == 0 ? "" : joined.map(told -> stage(told, state)).orElse("cutting");
       boolean working = !stage.equals(DONE) && !joined.map(Outlook::waits).orElse(false);
-      boolean sending = state.open().isPresent() && joined.filter(r -> sends(r, bank)).isPresent();
+      long unsentBytes = joined.map(told -> unsentBytes(told, bank)).orElse(0L);
+      boolean sending =
+          state.open().isPresent()
+              && (unsentBytes > 0 || banks.millisSinceData(bank) < FLOWING_MILLIS);
+      spareBytes -= unsentBytes;
       sites.put(
           bank,
           new Site(
@@ -47,7 +63,7 @@ public record Outlook(long round, SortedMap<Integer, Site> sites) {
     }
     boolean last = id != 0 && sites.values().stream().noneMatch(Site::awaited);
     sites.put(hub, new Site(own.stage, last, 0, own.level));
-    return new Outlook(id, sites);
+    return new Outlook(id, sites, Math.max(0, spareBytes));
   }
 
   private static String stage(Report report, HubState state) {
@@ -72,8 +88,8 @@ public record Outlook(long round, SortedMap<Integer, Site> sites) {
             || standing.detail().endsWith(" at hub"));
   }
 
-  private static boolean sends(Report report, int bank) {
+  private static long unsentBytes(Report report, int bank) {
     Tally.Count count = report.count();
-    return count != null && report.wantedBytes() > count.traffic().sentBy(bank);
+    return count == null ? 0 : Math.max(0, report.wantedBytes() - count.traffic().sentBy(bank));
   }
 }

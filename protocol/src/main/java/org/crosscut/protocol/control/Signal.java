@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Stance;
+import org.crosscut.protocol.timeline.Sheet;
 import org.jspecify.annotations.Nullable;
 
 /** A control message between sites. */
@@ -25,7 +26,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Wanted", value = Signal.Wanted.class),
   @JsonSubTypes.Type(name = "Copy", value = Signal.Copy.class),
   @JsonSubTypes.Type(name = "Members", value = Signal.Members.class),
-  @JsonSubTypes.Type(name = "Retired", value = Signal.Retired.class)
+  @JsonSubTypes.Type(name = "Retired", value = Signal.Retired.class),
+  @JsonSubTypes.Type(name = "AskTimes", value = Signal.AskTimes.class),
+  @JsonSubTypes.Type(name = "Times", value = Signal.Times.class)
 })
 public sealed interface Signal
     permits Directive,
@@ -41,7 +44,8 @@ public sealed interface Signal
         Signal.Wanted,
         Signal.Copy,
         Signal.Members,
-        Signal.Retired {
+        Signal.Retired,
+        Signal.Timed {
   /**
    * From bank to bank, so that a broken link between two of them shows.
    *
@@ -177,6 +181,27 @@ public sealed interface Signal
 
   /** The sender's nodes whose certificates no longer speak for it. */
   record Retired(List<String> nodes) implements Signal {}
+
+  /** For the timeline, between sites at level 4. No decider hears these. */
+  sealed interface Timed extends Signal {}
+
+  /**
+   * From the hub.
+   *
+   * @param round 0 if it only measures the round trip
+   * @param mostBytes that the sheet may take on the link
+   */
+  record AskTimes(long round, long mostBytes, long stamp) implements Timed {}
+
+  /**
+   * The bank's answer.
+   *
+   * @param heldMillis between the question and this
+   * @param ageMillis of the sheet's beginning, when the question came
+   * @param sheet unless it has none, or that does not fit
+   */
+  record Times(long round, long echo, long heldMillis, long ageMillis, @Nullable Sheet sheet)
+      implements Timed {}
 
   /** From a site that missed a committed outcome: it asks for that file from this offset on. */
   record Fetch(String outcome, int offset) implements Signal {}

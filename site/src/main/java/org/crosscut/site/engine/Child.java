@@ -10,12 +10,14 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
@@ -26,6 +28,7 @@ import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.bsp.Wires;
 import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.timeline.Use;
 import org.crosscut.site.engine.Frame.Kind;
 import org.crosscut.site.team.Shortfall;
 import org.slf4j.Logger;
@@ -67,6 +70,7 @@ final class Child implements Pipe.Listener {
   private final CompletableFuture<Frame> death = new CompletableFuture<>();
   private final Map<Integer, RankServices> ranks = new ConcurrentHashMap<>();
   private final Semaphore replies = new Semaphore(REPLIES_AT_ONCE, true);
+  private final AtomicInteger callsAtHome = new AtomicInteger();
   private volatile Condition told = Condition.IDLE;
   private volatile long rehearsalMillis;
   private volatile long toldNanos = System.nanoTime();
@@ -111,6 +115,18 @@ final class Child implements Pipe.Listener {
 
   void postSoon(Frame frame) {
     var _ = connected.thenAcceptAsync(pipe -> pipe.post(frame), Threads.POOL);
+  }
+
+  OptionalLong cpuMillis() {
+    return process.info().totalCpuDuration().stream().mapToLong(Duration::toMillis).findAny();
+  }
+
+  /** A rank may wait for other sites all the time, on a thread aside, so that comes last. */
+  Use idleFor() {
+    if (ranks.isEmpty()) return Use.NO_WORK;
+    if (System.nanoTime() - toldNanos > MUTE.toNanos() / 3) return Use.STOPPED;
+    if (told.atWork()) return Use.FEW_THREADS;
+    return callsAtHome.get() > 0 ? Use.OWN_SITE : Use.OTHER_SITES;
   }
 
   void serve(int run, RankServices services) {
@@ -255,6 +271,7 @@ final class Child implements Pipe.Listener {
         case SEND_TO_RANK -> NodeCalls.forward(post, rank.wires());
         case SEND_TO_SITE -> rank.courier().send((int) post.number(), post.text(), post.body());
         case EXPECT -> rank.progress().expect(post.number());
+        case MARK -> NodeCalls.forward(post, rank.marks());
         case VOUCH -> rank.courier().vouch(post.number());
         default -> throw new IllegalArgumentException("a node takes no " + post.kind());
       }
@@ -268,12 +285,15 @@ final class Child implements Pipe.Listener {
     Future<?> task =
         Threads.POOL.submit(() -> {
           boolean bulky = call.kind() == Kind.ASK_VOTERS;
+          int atHome = call.kind() == Kind.RECEIVE_FROM_SITE ? 0 : 1;
+          callsAtHome.addAndGet(atHome);
           if (bulky) replies.acquireUninterruptibly();
           try {
             reply.accept(answer(call));
           } catch (RuntimeException | Error e) {
             reply.accept(Frame.failure(e));
           } finally {
+            callsAtHome.addAndGet(-atHome);
             answeredNanos = System.nanoTime();
             if (bulky) replies.release();
           }

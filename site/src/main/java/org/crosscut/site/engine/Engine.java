@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ import org.crosscut.bsp.Wires;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.timeline.Use;
 import org.crosscut.site.engine.Frame.Kind;
 import org.crosscut.site.team.Shortfall;
 import org.jspecify.annotations.Nullable;
@@ -196,6 +198,18 @@ public final class Engine implements AutoCloseable {
   public long rehearsalMillis() {
     Child at = child;
     return at == null ? 0 : at.rehearsalMillis();
+  }
+
+  /** All that the present process has used, if there is one. */
+  public OptionalLong cpuMillis() {
+    Child at = child;
+    return at == null ? OptionalLong.empty() : at.cpuMillis();
+  }
+
+  /** Why it leaves cores idle at this moment, if it does. */
+  public Use idleFor() {
+    Child at = child;
+    return at == null ? Use.NO_WORK : at.idleFor();
   }
 
   public Condition condition() {

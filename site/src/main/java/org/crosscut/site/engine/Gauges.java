@@ -6,7 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 
 /** This process's use of its cores and its heap. Each reading is cheap. */
-final class Gauges {
+public final class Gauges {
   private static final List<GarbageCollectorMXBean> COLLECTORS =
       ManagementFactory.getGarbageCollectorMXBeans();
   private static final OperatingSystemMXBean SYSTEM =
@@ -14,7 +14,7 @@ final class Gauges {
 
   private Gauges() {}
 
-  static long cpuMillis() {
+  public static long cpuMillis() {
     return SYSTEM.getProcessCpuTime() / 1_000_000;
   }
 

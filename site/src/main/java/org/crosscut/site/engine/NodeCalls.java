@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.base.Halt;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.bsp.Wires;
 import org.crosscut.protocol.Courier;
 import org.crosscut.site.engine.Frame.Kind;
@@ -18,6 +20,9 @@ import org.crosscut.site.engine.Frame.Kind;
  */
 final class NodeCalls implements Wires, Courier, Rank.Voters {
   static final int PIECE_BYTES = 1 << 20;
+
+  /** Beyond this, the clock has more likely jumped. */
+  private static final int MOST_DELAY_MILLIS = 10_000;
 
   private final Pipe pipe;
   private final int run;
@@ -113,6 +118,18 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
 
   void expect(long heapBytes) {
     pipe.post(Frame.of(Kind.EXPECT, run, heapBytes, ""));
+  }
+
+  void mark(String stage, boolean begins) {
+    byte[] body = new ByteWriter().writeBoolean(begins).writeVarLong(Gauges.cpuMillis()).toArray();
+    pipe.post(new Frame(Kind.MARK, run, System.currentTimeMillis(), stage, body));
+  }
+
+  /** The node's end of a mark's way, on which it may have waited behind messages. */
+  static void forward(Frame mark, Marks marks) {
+    ByteReader body = new ByteReader(mark.body());
+    long agoMillis = Math.clamp(System.currentTimeMillis() - mark.number(), 0, MOST_DELAY_MILLIS);
+    marks.mark(mark.text(), body.readBoolean(), agoMillis, body.readVarLong());
   }
 
   void tellLeader(String stage) {

@@ -15,4 +15,5 @@ public record RankServices(
     Courier courier,
     Rank.Voters voters,
     Progress progress,
+    Marks marks,
     Consumer<Throwable> onFailure) {}

@@ -127,6 +127,7 @@ public final class Ranks {
       byte[] result =
           computation.run(
               new Rank(task.spec(), team, node, node, stages, call.body(), task.roomBytes()));
+      stages.finish();
       return Frame.reply(Gauges.cpuMillis() - beganMillis, result);
     } catch (RuntimeException | Error e) {
       return Frame.failure(e);

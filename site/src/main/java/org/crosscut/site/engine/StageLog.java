@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StageLog implements Progress, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StageLog.class);
+  private static final String FIRST = "start";
   private static final long MILLION = 1_000_000;
 
   private record Reading(
@@ -30,7 +31,7 @@ final class StageLog implements Progress, AutoCloseable {
   private final String title;
   private final SteppedTeam team;
   private final NodeCalls courier;
-  private String stage = "start";
+  private String stage = FIRST;
   private Reading began;
   private long peakBytes;
   private long liveBytes;
@@ -49,8 +50,26 @@ final class StageLog implements Progress, AutoCloseable {
 
   @Override
   public void stage(String name) {
+    finish();
+    courier.mark(name, true);
     begin(name);
     if (team.rank() == 0) courier.tellLeader(name);
+  }
+
+  /** Tells the timeline that the stage has come to its end. One that does not has broken off. */
+  void finish() {
+    String name = current();
+    if (!name.equals(FIRST)) courier.mark(name, false);
+  }
+
+  private synchronized String current() {
+    return stage;
+  }
+
+  @Override
+  public Span span(String name) {
+    courier.mark(name, true);
+    return () -> courier.mark(name, false);
   }
 
   @Override

@@ -63,7 +63,7 @@ final class Crew {
     return roll;
   }
 
-  synchronized void announce(Bulletin bulletin, Silence silence, long nowMillis) {
+  synchronized void announce(Bulletin bulletin, Silence silence, boolean sending, long nowMillis) {
     told = bulletin;
     leases.telling(bulletin.version(), Node.monotonicMillis());
     List<String> others = node.voterSet().allBut(node.config().name());
@@ -79,7 +79,7 @@ final class Crew {
         var _ = send(mate, bulletin, silence).whenComplete((reply, _) -> answered(mate, reply));
       }
     }
-    roll.poll(bulletin.term(), bulletin.over());
+    roll.poll(bulletin.term(), bulletin.over(), sending);
   }
 
   private CompletableFuture<byte[]> send(Mate mate, Bulletin bulletin, Silence silence) {

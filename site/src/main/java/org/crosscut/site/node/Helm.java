@@ -56,8 +56,12 @@ final class Helm<S extends SiteState, E, R> {
 
   /** Takes a signal, on any thread. */
   void receive(int site, byte[] bytes) {
-    // Signals repeat, so one that finds the queue full is as good as lost on the link.
-    if (heard.offer(new Heard(site, Json.read(bytes, Signal.class), Node.monotonicMillis()))) {
+    long atMillis = Node.monotonicMillis();
+    Heard news = new Heard(site, Json.read(bytes, Signal.class), atMillis);
+    if (news.signal instanceof Signal.Timed timed) {
+      tell(it -> it.hear(site, timed, atMillis));
+    } else if (heard.offer(news)) {
+      // Signals repeat, so one that finds the queue full is as good as lost on the link.
       voter.wake();
     }
   }

@@ -28,6 +28,7 @@ import org.crosscut.site.engine.Engine;
 import org.crosscut.site.keys.KeyWatch;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Shortfall;
+import org.crosscut.site.timeline.Logbook;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
   private final Members members;
   private final Routes routes;
   private final Engine engine;
+  private final Logbook logbook;
   private final KeyWatch keys;
   private final long startedMillis = monotonicMillis();
   private final Troubles troubles = new Troubles();
@@ -89,6 +91,7 @@ public final class Node implements AutoCloseable {
     members = new Members(config, rpc, path("workers"));
     routes = new Routes(rpc);
     engine = own(new Engine(launch, this::tooSmall));
+    logbook = new Logbook(this);
     own(
         Threads.repeat(
             "data-folder", DataFolder.CLOSE_EVERY, () -> DataFolder.keepPrivate(config)));
@@ -153,6 +156,10 @@ public final class Node implements AutoCloseable {
 
   public Engine engine() {
     return engine;
+  }
+
+  public Logbook logbook() {
+    return logbook;
   }
 
   public Routes routes() {

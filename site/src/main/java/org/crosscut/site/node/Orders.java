@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param members all the site's nodes, unless this one has had the same list before
  * @param samePlan whether the node is to go on with the plan that it has, even an earlier leader's
  * @param plan the team that is to run, if any
+ * @param sending for the timeline: whether the site has messages queued for others
  */
 record Orders(
     long tenure,
@@ -31,7 +32,8 @@ record Orders(
     boolean chosen,
     @Nullable List<Member> members,
     boolean samePlan,
-    @Nullable Plan plan) {
+    @Nullable Plan plan,
+    boolean sending) {
   static final String METHOD = "site.orders";
 
   /**

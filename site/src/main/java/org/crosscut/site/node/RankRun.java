@@ -32,6 +32,7 @@ import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Ending.Kind;
 import org.crosscut.site.team.Motion;
 import org.crosscut.site.team.Standing;
+import org.crosscut.site.timeline.Logbook;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,13 +127,14 @@ final class RankRun {
   }
 
   private void run(Runnable preparation, LongConsumer onCpuMillis) {
-    try (Vitals vitals = new Vitals()) {
+    try (Vitals vitals = new Vitals();
+        Logbook.Pen pen = node.logbook().pen(plan.spec().round())) {
       absentMillis = vitals::absentMillis;
       earlier.forEach(run -> run.over.join());
       earlier = List.of();
       preparation.run();
       RankServices services =
-          new RankServices(wires, liaison, this::askVoters, new Reports(), this::fail);
+          new RankServices(wires, liaison, this::askVoters, new Reports(), pen, this::fail);
       boolean standsIn = seat.id() >= plan.ranks();
       Engine.Result result =
           node.engine().run(title(), plan.spec(), liaison.brief(), standsIn, services, halted);

@@ -104,7 +104,7 @@ final class Roll {
   }
 
   /** Calls the nodes that have news to hear, or have not been called lately. */
-  synchronized void poll(long term, long over) {
+  synchronized void poll(long term, long over, boolean sending) {
     long now = nowMillis();
     enrol();
     if (plan != null && plan.spec().round() <= over) plan = null;
@@ -136,7 +136,8 @@ final class Roll {
                 wanted.chosen,
                 list,
                 samePlan,
-                changed));
+                changed,
+                sending));
       }
     }
   }

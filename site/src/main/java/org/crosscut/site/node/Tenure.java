@@ -136,7 +136,13 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   void announce(Bulletin bulletin, Silence silence, long nowMillis) {
-    crew.announce(bulletin, silence, nowMillis);
+    crew.announce(bulletin, silence, job != null && unsentBytes() > 0, nowMillis);
+  }
+
+  /** Whether the site has finished its part of the running round. */
+  boolean isDone() {
+    Job<R> last = job;
+    return last != null && last.work() instanceof Work.Done;
   }
 
   @Override

@@ -38,6 +38,8 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.backup.Stager;
 import org.crosscut.site.level.Raiser;
 import org.crosscut.site.level.SiteLevel;
+import org.crosscut.site.timeline.Gatherer;
+import org.crosscut.site.timeline.Gatherer.Step;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Tally tally;
   private final Porterage porterage;
   private final Helm<S, E, R> helm;
+  private final Gatherer gatherer;
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
   private final Recognition recognition = new Recognition();
@@ -102,6 +105,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     level = new SiteLevel(role, Levels.OFFERED);
     log =
         node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), level, node.rpc()));
+    gatherer = new Gatherer(node, () -> level.allows(Levels.FOURTH));
     log.holdDataWhile(recognition::objection);
     raiser = Raiser.start(node, log, level);
     log.watch(Path.of(config.data()), FolderUse.SYNCED);
@@ -228,6 +232,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       LOG.warn("going on without the previous clustering: {}", e.getMessage());
       return Optional.empty();
     }
+  }
+
+  public Gatherer gatherer() {
+    return gatherer;
   }
 
   /** There is one at most. */
@@ -397,6 +405,13 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     gateway.release(state.newestRoundOver());
     porterage.step(state, tenure().isPresent(), nowMillis - lastSilence.atMillis, nowMillis);
     helm.steer(state, nowMillis);
+    if (log.caughtUp()) time(state.attempt().round(), state.newestRoundOver());
+  }
+
+  private void time(long round, long over) {
+    node.logbook().follow(round, over);
+    boolean done = tenure().filter(Tenure::isDone).isPresent();
+    gatherer.follow(round, round <= over ? Step.OVER : done ? Step.DONE : Step.WORKING);
   }
 
   /** One bank's word stops no voter that others accept. */

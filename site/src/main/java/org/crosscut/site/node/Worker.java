@@ -129,6 +129,8 @@ public final class Worker {
     if (heard.chosen()) node.expectToCompute();
 
     Plan plan = heard.plan();
+    node.logbook().follow(plan == null ? 0 : plan.spec().round(), heard.over());
+    node.logbook().noteSending(heard.sending());
     if (plan != null) {
       takeSeats(leader, plan);
     } else if (!heard.samePlan()) {

@@ -49,6 +49,7 @@ class EngineTest {
       new RoundSpec(1, 2, 0.5, 0, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
 
   private final Loopback node = new Loopback();
+  private final Queue<String> marks = new ConcurrentLinkedQueue<>();
   private List<String> command;
   private Engine engine;
 
@@ -149,6 +150,12 @@ class EngineTest {
     }
   }
 
+  @Test
+  void aRanksStagesAndTheSpansBesideThemReachItsNode() {
+    run("stages");
+    assertEquals("[+read, +flows, -read, +sample, -flows, -sample]", marks.toString());
+  }
+
   private byte[] run(String script) {
     return run(script, new CompletableFuture<>());
   }
@@ -158,8 +165,10 @@ class EngineTest {
   }
 
   private byte[] run(String script, boolean standsIn, CompletableFuture<String> halt) {
+    Marks noted = (stage, begins, _, _) -> marks.add((begins ? "+" : "-") + stage);
     RankServices services =
-        new RankServices(node, node, (_, _, request) -> request, node.staged::complete, _ -> {});
+        new RankServices(
+            node, node, (_, _, request) -> request, node.staged::complete, noted, _ -> {});
     return engine.run("test", SPEC, script.getBytes(UTF_8), standsIn, services, halt).bytes();
   }
 
@@ -240,6 +249,7 @@ class EngineTest {
           case "count" -> new byte[] {(byte) runs.incrementAndGet()};
           case "refuse" -> throw new Refusal("k is too high");
           case "abandon" -> abandon(rank);
+          case "stages" -> stages(rank);
           case "hang" -> hang(rank);
           default -> throw new IllegalStateException(String.join(" ", words));
         };
@@ -256,6 +266,14 @@ class EngineTest {
       try (Aside<byte[]> _ = new Aside<>("waiting", () -> rank.courier().receive(1, "never"))) {
         return rank.courier().receive(1, "never is awaited");
       }
+    }
+
+    private static byte[] stages(Rank rank) {
+      rank.progress().stage("read");
+      try (var _ = rank.progress().span("flows")) {
+        rank.progress().stage("sample");
+      }
+      return new byte[0];
     }
 
     private static byte[] hang(Rank rank) {

@@ -17,6 +17,7 @@ import { sentence } from './format.js';
 import { overviewPage } from './overview.js';
 import { heading, link, oneFieldForm } from './parts.js';
 import { roundsPage } from './rounds.js';
+import { timelinePage } from './timeline.js';
 import { unlistedPage } from './unlisted.js';
 import { watchlistPage } from './watchlist.js';
 
@@ -33,7 +34,7 @@ const SECTIONS = [
   { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },
   { page: 'watchlist', label: 'Watchlist', list: watchlistPage, atBank: true, general: true, early: true },
   { page: 'cases', label: 'Cases', list: casesPage, one: casePage, atBank: true, general: true, early: true },
-  { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false, general: true, early: true, admin: true },
+  { page: 'rounds', label: 'Rounds', list: roundsPage, one: timelinePage, atBank: false, general: true, early: true, admin: true },
   { page: 'clusterings', label: 'Clusterings', list: clusteringsPage, general: true, admin: true },
 ];
 

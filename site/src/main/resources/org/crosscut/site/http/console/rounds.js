@@ -1,6 +1,6 @@
 /** @fileoverview The hub's rounds: how the latest ended, and a form to ask for one. */
 
-import { href } from './address.js';
+import { currentAddress, href } from './address.js';
 import { get, post } from './api.js';
 import { el } from './dom.js';
 import { count, moment, seconds } from './format.js';
@@ -14,9 +14,9 @@ const LISTED = 50;
 let shown = '';
 
 function duration(round) {
-  return (
-    round.ended_at && seconds((Date.parse(round.ended_at) - Date.parse(round.requested_at)) / 1000)
-  );
+  const millis = Date.parse(round.ended_at) - Date.parse(round.requested_at);
+  const attributes = { href: href(`rounds/${round.id}`), title: 'Where the time went' };
+  return round.ended_at && el('a', attributes, seconds(millis / 1000));
 }
 
 function outcome(view, round, kept) {
@@ -34,6 +34,7 @@ function stateOf([newest]) {
 
 /** Asks for the list itself, since a round can begin and be refused between two looks at the status. */
 export async function roundsHaveChanged() {
+  if (currentAddress().item) return false;
   const { rounds } = await get('rounds', { limit: 1 });
   updateRunning(rounds[0]);
   return stateOf(rounds) !== shown;
