@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledRoundsTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String BANK = "bank0";
+  private static final String FIRST_VOTER = "bank0-1";
   private static final String WORKER = "bank0-4";
   private static final String HUB = "hub-1";
 
@@ -51,6 +52,12 @@ class StalledRoundsTest {
                 dataset.bankNames(), bank, hub, 0, false, false, policy, true, Set.of()),
             "-Xmx384m",
             hosts.jvmOption());
+    // Every rank asks the first voter first. If that one led, a small round might call no follower.
+    while (scene.leaderOf(BANK).node().equals(FIRST_VOTER)) {
+      scene.cluster().stop(FIRST_VOTER);
+      scene.cluster().start(FIRST_VOTER, Reporter.SILENT);
+      scene.cluster().awaitHealthy(PATIENCE);
+    }
     scene.ingest(dataset, 0);
   }
 
@@ -91,7 +98,7 @@ class StalledRoundsTest {
             .findFirst()
             .orElseThrow();
     hosts.cutFromPort(WORKER, rpcPort(follower));
-    // A small round may not call that follower at all.
+    // After another election that may be the second voter, which not every round calls.
     String noticed = follower + " cannot be reached";
     int rounds = 0;
     do {
@@ -124,6 +131,8 @@ class StalledRoundsTest {
 
   @Test
   void aCancelledSolverStopsBeforeItsNextStage() {
+    // Or the stage could end between two looks.
+    hosts.holdAtStage(HUB, "lasting ids");
     long slow = scene.client().startRound(new RoundRequest(500, null, null, "textbook"));
     assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf("hub").stage().equals("eigenvectors")));
     scene
@@ -131,6 +140,7 @@ class StalledRoundsTest {
         .hub()
         .send(Request.postJson("/v1/rounds/" + slow + "/cancel", Map.of()))
         .orFail();
+    hosts.holdAtStage(HUB, "");
     scene.round();
     assertEquals(List.of(), scene.leaderOf("hub").troubles());
   }

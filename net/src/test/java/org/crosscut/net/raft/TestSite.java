@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Voters on real sockets and disks, and its own record of what they acknowledged. */
 final class TestSite implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration ASK_AGAIN = Duration.ofSeconds(2);
 
   /** One voter. Each start listens at a new address. */
   final class Node {
@@ -146,13 +147,21 @@ final class TestSite implements AutoCloseable {
       return files(config.folder().resolve("checkpoints"));
     }
 
-    /** Takes a checkpoint, and waits until no log is left. */
+    /**
+     * Takes a checkpoint, and waits until no log is left. It asks again only after a while, since a
+     * request too many stays open, and would take away the entries that a test appends next.
+     */
     void compact() {
+      long[] dueNanos = {System.nanoTime()};
       await(
           "the log of " + number + " is empty",
           () -> {
-            log().requestCheckpoint();
-            return segments().isEmpty() && checkpoints().size() == 1;
+            if (segments().isEmpty() && checkpoints().size() == 1) return true;
+            if (System.nanoTime() - dueNanos[0] >= 0) {
+              log().requestCheckpoint();
+              dueNanos[0] = System.nanoTime() + ASK_AGAIN.toNanos();
+            }
+            return false;
           });
     }
   }
