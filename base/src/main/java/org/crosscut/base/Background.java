@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Threads that give way to those that answer clients.
  *
- * <p>A low priority is not enough: a thread that wakes on a core where one is running may wait for
- * the next tick, several times in one request. A thread in Linux's {@code SCHED_IDLE} class loses
- * its core at once, but only to threads of its own scheduling group, and each node is a group. So
- * it also takes a longer time slice than theirs, which since Linux 6.12 lets any of them go first.
+ * <p>A low priority alone does not do that: a thread that wakes on a core where one is running may
+ * wait for the next tick, several times in one request. So these take a longer time slice, which
+ * since Linux 6.12 lets any other go first. Their priority is only a little lower, and leaves them
+ * a quarter of a contested core. At the lowest, any busy process stops a round (journal/latency.md).
  * Elsewhere, and on a machine with few cores, these are ordinary threads.
  *
- * <p>The class is inherited and cannot be left without privileges, so a background thread must not
- * start one that will serve clients.
+ * <p>The priority is inherited and cannot be raised without privileges, so a background thread must
+ * not start one that will serve clients.
  */
 public final class Background {
   /** With fewer, the compiler or a busy client could starve a round, or hold up a safepoint. */
@@ -37,8 +37,10 @@ public final class Background {
 
   private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
   private static final int SCHED_BATCH = 3;
-  private static final int SCHED_IDLE = 5;
-  private static final int LOWEST_PRIORITY = 19;
+
+  /** As node.options and engine.options give the compilers, and Java's lowest priority. */
+  private static final int NICE = 5;
+
   private static final long CALLING_THREAD = 0;
   private static final long NO_FLAGS = 0;
 
@@ -109,13 +111,10 @@ public final class Background {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_INT, NICE_OFFSET, LOWEST_PRIORITY);
+      attributes.set(JAVA_INT, NICE_OFFSET, NICE);
       attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
-      // The idle class takes no slice, but keeps the one that it finds.
-      for (int policy : new int[] {SCHED_BATCH, SCHED_IDLE}) {
-        attributes.set(JAVA_INT, POLICY_OFFSET, policy);
-        var _ = (long) SET_ATTRIBUTES.invokeExact(CALLING_THREAD, attributes, NO_FLAGS);
-      }
+      attributes.set(JAVA_INT, POLICY_OFFSET, SCHED_BATCH);
+      var _ = (long) SET_ATTRIBUTES.invokeExact(CALLING_THREAD, attributes, NO_FLAGS);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call sched_setattr", e);
     }

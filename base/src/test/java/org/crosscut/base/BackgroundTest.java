@@ -19,13 +19,13 @@ class BackgroundTest {
   private static final int POLICY = 38;
 
   @Test
-  void itsThreadsAreIdleAndTheirStarterIsNot()
+  void itsThreadsGiveWayButCannotStarveAndTheirStarterIsUnchanged()
       throws IOException, ExecutionException, InterruptedException {
     assumeTrue(Files.exists(STATUS) && Runtime.getRuntime().availableProcessors() >= 8);
     String before = scheduling();
     FutureTask<String> inside = new FutureTask<>(BackgroundTest::scheduling);
     Background.start("test", inside);
-    assertEquals("policy 5, nice 19", inside.get());
+    assertEquals("policy 3, nice 5", inside.get());
     assertEquals(before, scheduling());
   }
 
