@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A low priority alone does not do that: a thread that wakes on a core where one is running may
  * wait for the next tick, several times in one request. So these take a longer time slice, which
  * since Linux 6.12 lets any other go first. Their priority is only a little lower, and leaves them
- * a quarter of a contested core. At the lowest, any busy process stops a round (journal/latency.md).
- * Elsewhere, and on a machine with few cores, these are ordinary threads.
+ * a quarter of a contested core. At the lowest, any busy process stops a round
+ * (journal/latency.md). Elsewhere, and on a machine with few cores, these are ordinary threads.
  *
  * <p>The priority is inherited and cannot be raised without privileges, so a background thread must
  * not start one that will serve clients.

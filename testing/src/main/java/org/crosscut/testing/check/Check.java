@@ -60,8 +60,7 @@ public final class Check {
   Outcome run(List<Job> jobs) throws InterruptedException {
     long start = System.nanoTime();
     out.printf("Running %d jobs on %d cores.%n", jobs.size(), cores.count());
-    // Wide lanes go first, or cores would stand idle until enough of them were free together.
-    Comparator<Cost> order = Comparator.comparing(Cost::cores).thenComparing(Cost::seconds);
+    Comparator<Cost> order = Comparator.comparing(Cost::seconds);
     List<Thread> threads = new ArrayList<>();
     for (Job job :
         jobs.stream().sorted(Comparator.comparing(costs::of, order.reversed())).toList()) {
