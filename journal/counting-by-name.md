@@ -16,7 +16,7 @@ The cause is that a repeat and a second payment can have the same bytes. And the
 
 ## What was chosen
 
-Senders name transfers, and the replicated ledger decides as it applies a batch. [The rules](../docs/ingest.md#counting-once) are the same on every path. Whatever they cannot settle is refused.
+Senders name transfers, and the replicated ledger decides as it applies a batch. [The rules](../docs/ingest.md#counting-once) are the same on every path. Whatever they cannot settle is refused. Change streams later got [a rule of their own](row-keys.md).
 
 - **Decide, then post.** `Decision` reads only, and `Postings` cannot refuse. That gives all or nothing with no undo, and the dry run is the first half alone.
 - **A name keeps its row,** in about 13 bytes: both accounts' numbers and the amount. A digest of the content would be 5 bytes less, but a correction could then not take the original out of its day, nor a refusal say what differs.

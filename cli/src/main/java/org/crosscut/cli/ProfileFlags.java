@@ -41,6 +41,21 @@ final class ProfileFlags {
   private Set<Profile.Scope> idScope = new HashSet<>();
 
   @Option(
+      names = "--row-key",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The rows are changes of a table, and these columns are its primary key.")
+  private Set<String> rowKey = new HashSet<>();
+
+  @Option(
+      names = "--sequence",
+      paramLabel = "N",
+      description =
+          "With --row-key: the number of this export, if no column orders its changes. 0 is a first"
+              + " snapshot.")
+  private @Nullable Long sequence;
+
+  @Option(
       names = "--date-format",
       paramLabel = "PATTERN",
       description = "Of booking dates, such as dd/MM/yyyy.")
@@ -143,6 +158,8 @@ final class ProfileFlags {
           new Profile(
               columns,
               idScope,
+              rowKey,
+              sequence,
               dateFormat,
               statuses,
               credits,

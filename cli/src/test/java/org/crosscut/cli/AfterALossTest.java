@@ -182,26 +182,27 @@ class AfterALossTest {
       succeed("restore", scratch.resolve("monday"), dir);
       succeed("start", dir, "north-1");
       update(north, 300);
-      Reply older = north.send(Request.transfers("to 200", updateTo(200)));
+      Reply older = north.send(correction("to 200", 200));
       assertEquals(409, older.status(), older.text());
       assertContains(older.text(), "In-Order: true");
       for (int amount : List.of(200, 300)) {
-        north
-            .send(
-                Request.transfers("to " + amount, updateTo(amount)).withHeader("In-Order", "true"))
-            .orFail();
+        north.send(correction("to " + amount, amount).withHeader("In-Order", "true")).orFail();
       }
-      Reply again = north.send(Request.transfers("probe", updateTo(300))).orFail();
+      Reply again = north.send(correction("probe", 300)).orFail();
       assertEquals(1, again.json().path("repeated").asInt(), again.text());
     }
   }
 
   private static void update(SiteClient bank, int amount) {
-    bank.send(Request.transfers("to " + amount, updateTo(amount))).orFail();
+    bank.send(correction("to " + amount, amount)).orFail();
+  }
+
+  private static Request correction(String key, int amount) {
+    return Request.transfers(key, updateTo(amount)).withHeader("Correct", "true");
   }
 
   private static byte[] updateTo(int amount) {
-    return ("from_bank,from_account,to_bank,to_account,transaction_id,operation,amount\nnorth,1,north,2,T1,update,"
+    return ("from_bank,from_account,to_bank,to_account,transaction_id,amount\nnorth,1,north,2,T1,"
             + amount)
         .getBytes(UTF_8);
   }

@@ -171,11 +171,6 @@ final class Bank {
         .as(Receipt.class);
   }
 
-  /** The same, for deletes with no offsets. None beats a row that its own commit has left. */
-  void save(Batch batch, Profile onTop) {
-    post(request(batch, onTop).withHeader("Correct", "false"));
-  }
-
   /** A batch says how its amounts are written, since the stored profile may change meanwhile. */
   static Profile amountsAsIn(Profile readBy) {
     return readBy.decimal() == DecimalMark.COMMA ? COMMA : POINT;

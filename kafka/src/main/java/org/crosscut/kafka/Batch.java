@@ -4,13 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.client.input.RowText;
-import org.crosscut.ledger.rows.Change;
-import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.LoneRows.Judged;
 
 /** Consecutive records of one partition, whose rows are of one kind and currency, as CSV. */
@@ -20,8 +17,6 @@ final class Batch {
 
   /** Only passes offsets. */
   static final Batch EMPTY = new Batch(List.of(), 0);
-
-  private record Image(String id, long version) {}
 
   /** All that it spans, rows or not. */
   final List<Item> items;
@@ -37,25 +32,26 @@ final class Batch {
   /** Takes as many of {@code waiting} as fit. */
   Batch(List<Item> waiting, int mostRows) {
     String named = "";
-    Map<Image, Boolean> deletes = new HashMap<>();
+    String kind = "";
+    String sequencedBy = "";
     Map<String, String> header = new LinkedHashMap<>();
     List<Judged> taken = new ArrayList<>();
     int count = 0;
     for (long chars = 0; count < waiting.size(); count++) {
       Item item = waiting.get(count);
-      if (count > 0 && !item.renamed.isEmpty()) break;
+
       Judged row = item.row;
       if (row == null) continue;
-      if (meetsDelete(item.facts(), deletes)
-          || (!rows.isEmpty()
-              && (rows.size() >= mostRows
-                  || chars + (long) rows.size() * (header.size() + row.values().size()) > MOST_CHARS
-                  || !row.kind().equals(taken.getFirst().kind())
-                  || !(named.isEmpty()
-                      || row.currency().isEmpty()
-                      || named.equals(row.currency()))))) {
+      if (!rows.isEmpty()
+          && (rows.size() >= mostRows
+              || chars + (long) rows.size() * (header.size() + row.values().size()) > MOST_CHARS
+              || differ(kind, row.kind())
+              || differ(sequencedBy, row.sequencedBy())
+              || differ(named, row.currency()))) {
         break;
       }
+      kind = kind.isEmpty() ? row.kind() : kind;
+      sequencedBy = sequencedBy.isEmpty() ? row.sequencedBy() : sequencedBy;
       named = named.isEmpty() ? row.currency() : named;
       rows.add(item);
       taken.add(row);
@@ -87,14 +83,9 @@ final class Batch {
     return Arrays.copyOf(text.bytes, text.length);
   }
 
-  /**
-   * The bank reads a delete and a row of the same id and version together, if one batch has both.
-   */
-  private static boolean meetsDelete(Facts facts, Map<Image, Boolean> deletes) {
-    if (facts.change() == Change.NONE) return false;
-    boolean isDelete = facts.change() == Change.DELETE;
-    Boolean earlier = deletes.put(new Image(facts.id(), facts.version()), isDelete);
-    return earlier != null && earlier != isDelete;
+  /** "" goes with any. */
+  private static boolean differ(String one, String other) {
+    return !one.isEmpty() && !other.isEmpty() && !one.equals(other);
   }
 
   private static void writeLine(List<String> cells, RowText text) {

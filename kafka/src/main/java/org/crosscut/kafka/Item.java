@@ -2,7 +2,6 @@ package org.crosscut.kafka;
 
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.LoneRows.Judged;
 import org.jspecify.annotations.Nullable;
@@ -14,17 +13,8 @@ final class Item {
   /** Null unless it is a row. */
   @Nullable Judged row;
 
-  /** If it is the image from before an update: that row, as a delete. */
-  @Nullable Judged oldImage;
-
-  /** The deletes that must be saved before it, since an update has given their rows other names. */
-  List<Item> renamed = List.of();
-
   /** Whether it is CSV that names no columns of its own. */
   boolean isBare;
-
-  /** Whether only its saved row can show that its D is a delete, and no debit. */
-  boolean mayBeDebit;
 
   /** Whether it is a header, and not the one in use. */
   boolean isOtherHeader;
@@ -44,8 +34,7 @@ final class Item {
 
   void refuse(String why) {
     row = null;
-    oldImage = null;
-    renamed = List.of();
+
     problem = why;
   }
 
@@ -53,14 +42,16 @@ final class Item {
     return !facts().id().isEmpty();
   }
 
-  /** Whether only its place in the topic puts it after the row that it may correct. */
+  /** Whether only its time puts it after the plain row that it may correct. */
   boolean dependsOnOrder(boolean allCorrect) {
     return hasId()
-        && (facts().version() == Facts.NO_VERSION || mayBeDebit)
-        && (allCorrect
-            || facts().corrects()
-            || !facts().payment()
-            || facts().change() == Change.INSERT);
+        && !isChange()
+        && facts().version() == Facts.NO_VERSION
+        && (allCorrect || !facts().payment());
+  }
+
+  boolean isChange() {
+    return row != null && row.change() != null;
   }
 
   Facts facts() {

@@ -64,7 +64,7 @@ final class Pump implements AutoCloseable {
     deadLetters = new DeadLetters(settings, topic, history, bank, reporter);
     order = new Order(settings, topic, history, bank.name());
     fetcher = new Fetcher(settings, topic);
-    saver = new Saver(settings, bank, topic, history, deadLetters, order, tally, reporter);
+    saver = new Saver(settings, bank, history, deadLetters, order, tally, reporter);
   }
 
   /** The first offset that the bank is not known to have. Any thread may ask. */
@@ -130,7 +130,7 @@ final class Pump implements AutoCloseable {
     if (unsure || wentBack) {
       waiting.clear();
       order.forget();
-      saver.forget();
+
       deadLetters.expire(wentBack);
       triedLetters = false;
     }

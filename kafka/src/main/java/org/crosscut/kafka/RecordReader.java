@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.crosscut.client.input.CsvText;
 import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.ChangeColumns;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.LoneRows;
@@ -30,6 +31,7 @@ import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.Row;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -63,11 +65,11 @@ final class RecordReader {
 
   /** How the records that have the same fields are read. */
   private record Shape(
-      Layout layout, LoneRows rows, BitSet used, NestedFields nested, int operationInDoubt) {}
+      Layout layout, LoneRows rows, BitSet used, NestedFields nested, String lackOfKey) {}
 
   private final Profile profile;
   private final String bank;
-  private final List<String> banks;
+  private final RecordKeys keys;
   private final boolean allCorrect;
   private final String amountPath;
   private final List<String> header;
@@ -88,10 +90,11 @@ final class RecordReader {
   RecordReader(Rules rules, FeedSettings.Reading reading, String bank) {
     allCorrect = reading.correct();
     profile = rules.profile();
-    banks = rules.banks();
+    keys = new RecordKeys(profile);
     this.bank = bank;
     header = CsvText.rows(Objects.requireNonNullElse(reading.header(), FIVE)).getFirst();
     profile.columns().values().forEach(name -> declare(path(name)));
+    keys.names.forEach(name -> declare(path(name)));
     reading.ignored().forEach(name -> ignored.add(path(name)));
     amountPath = path(profile.columns().getOrDefault(Column.AMOUNT, ""));
     if (amountPath.contains(".") && !profile.columns().containsKey(Column.CURRENCY)) {
@@ -124,11 +127,11 @@ final class RecordReader {
     undeclared.clear();
     try {
       if (record.value() == null) {
-        throw new BadRecord(
-            "it is a tombstone, which does not say what it takes back. If its payment is still saved,"
-                + " send that whole, with \"op\": \"delete\"");
+        splitTombstone(record.key());
+        judge(item);
+      } else if (split(record.value(), item)) {
+        judge(item);
       }
-      if (split(record.value(), item)) judge(item);
     } catch (BadRecord bad) {
       item.refuse(String.valueOf(bad.getMessage()));
     } catch (Misread bad) {
@@ -148,8 +151,39 @@ final class RecordReader {
     return item;
   }
 
+  private void splitTombstone(byte @Nullable [] key) {
+    if (keys.names.isEmpty()) {
+      throw new BadRecord(
+          "it is a tombstone, and nothing says which row it deletes. If records are keyed by row,"
+              + " declare that key with --row-key NAME");
+    }
+    values.addAll(keys.read(key));
+    if (values.isEmpty()) {
+      throw new BadRecord("it is a tombstone, and its key is not the row_key " + keys.names);
+    }
+    names.addAll(keys.names);
+    names.add(ChangeColumns.TOMBSTONE);
+    values.add("true");
+  }
+
+  /** Only then are all changes of its row in one partition. */
+  private boolean isKeyedByRow(Item item, Layout layout) {
+    List<String> own = keys.read(item.record.key());
+    return !own.isEmpty()
+        && Objects.requireNonNull(layout.changes())
+            .keyFields()
+            .mapToObj(values::get)
+            .sorted()
+            .toList()
+            .equals(own.stream().sorted().toList());
+  }
+
   private void judge(Item item) {
     Shape shape = shape();
+    if (!shape.lackOfKey.isEmpty()) {
+      item.question = "the record %s cannot be read: %s.".formatted(item.place(), shape.lackOfKey);
+      return;
+    }
     compound.and(shape.used);
     if (!compound.isEmpty()) {
       throw new BadRecord(
@@ -161,19 +195,26 @@ final class RecordReader {
       values.set(amount, values.get(amount).replace('.', ','));
     }
     Judged row = shape.rows.judge(values);
-    if (row.facts() != null && row.facts().change() == Change.OLD_IMAGE) {
-      item.oldImage = row;
+    Change change = row.change();
+    if (change != null && change.isIgnored()) return;
+    if (change != null && change.sequence() == null && !isKeyedByRow(item, shape.layout)) {
+      item.question =
+          ("the record %s has no sequence, and its key is not its row's, so no offset orders it. Name"
+                  + " a field that rises with each change of a row with --columns version=NAME, or"
+                  + " move to a topic whose records are keyed by %s.")
+              .formatted(item.place(), keys.names);
       return;
     }
     // The bank would take it for a blank line.
-    if (values.get(amount).isBlank() && row.values().stream().allMatch(String::isBlank)) {
+    if (change == null
+        && values.get(amount).isBlank()
+        && row.values().stream().allMatch(String::isBlank)) {
       if (profile.skip().contains(Skip.INCOMPLETE)) return;
       throw new BadRecord("its banks, accounts and amount are all empty");
     }
     item.row = row;
-    item.mayBeDebit =
-        shape.operationInDoubt >= 0 && values.get(shape.operationInDoubt).strip().equals("D");
-    if (row.facts() != null) askAboutUndeclared(item, shape.nested, row.currency());
+    if (row.facts() != null && (change == null || !change.isTombstone()))
+      askAboutUndeclared(item, shape.nested, row.currency());
   }
 
   private void askAboutUndeclared(Item item, NestedFields nested, String currency) {
@@ -208,14 +249,34 @@ final class RecordReader {
     if (first == bytes.length || bytes[first] != '{') {
       return splitCsv(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString(), item);
     }
+    Envelope envelope = Envelope.of(bytes);
+    splitJson(envelope == null ? bytes : envelope.row(), envelope == null ? "" : rowPrefix());
+    if (envelope != null) envelope.fields().forEach(this::addOfEnvelope);
+    return true;
+  }
+
+  /** A profile may name the row's fields by their whole paths. */
+  private String rowPrefix() {
+    return Stream.of("payload.after", "after")
+        .filter(holders::contains)
+        .map(holder -> holder + ".")
+        .findFirst()
+        .orElse("");
+  }
+
+  private void addOfEnvelope(String name, String value) {
+    names.add(declared.contains(path("payload." + name)) ? "payload." + name : name);
+    values.add(value);
+  }
+
+  private void splitJson(byte[] bytes, String prefix) {
     try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), bytes)) {
       json.nextToken();
-      splitObject(json, "");
+      splitObject(json, prefix);
       if (json.nextToken() != null) {
         throw new BadRecord("it has several JSON values. Give each transfer a record of its own");
       }
     }
-    return true;
   }
 
   /** Numbers stay as they are written, so no amount or id is rounded. Lists are passed over. */
@@ -329,17 +390,11 @@ final class RecordReader {
       if (Set.copyOf(names).size() < names.size()) throw new BadRecord("it has a field twice");
       if (shapes.size() == MOST_SHAPES) shapes.clear();
       Layout layout = new Layout(List.copyOf(names), 1, profile, Medium.BATCH, true);
-      LoneRows rows = new LoneRows(layout, bank, banks, allCorrect);
+      LoneRows rows = new LoneRows(layout, bank, allCorrect);
       BitSet used = new BitSet();
       rows.header().forEach(name -> used.set(names.indexOf(name)));
       if (layout.has(Column.CURRENCY)) used.set(layout.field(Column.CURRENCY));
-      shape =
-          new Shape(
-              layout,
-              rows,
-              used,
-              new NestedFields(layout),
-              names.indexOf(layout.operationsInDoubt()));
+      shape = new Shape(layout, rows, used, new NestedFields(layout), layout.lackOfKey());
       shapes.put(layout.header(), shape);
     }
     return shape;

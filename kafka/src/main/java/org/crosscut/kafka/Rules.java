@@ -39,6 +39,11 @@ record Rules(Profile profile, String meaning, String admission, List<String> ban
     if (!Objects.requireNonNullElse(reading.declared().encoding(), UTF_8).equals(UTF_8)) {
       throw new Failure("--encoding is for files. A topic's records must be in UTF-8.");
     }
+    if (all.sequence() != null) {
+      throw new Failure("--sequence numbers a file. A topic's changes have their own, or offsets.");
+    }
+    // With no key, the digest is that which release 0.6 has recorded.
+    String source = all.rowKey().isEmpty() ? reading.source() : reading.source() + all.rowKey();
     return new Rules(
         all,
         digest(
@@ -54,7 +59,7 @@ record Rules(Profile profile, String meaning, String admission, List<String> ban
             all.literalIds(),
             reading.header(),
             reading.correct(),
-            reading.source()),
+            source),
         digest(all.bankNames(), all.ibanBanks(), all.outsiders()),
         banks);
   }

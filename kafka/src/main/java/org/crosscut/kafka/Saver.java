@@ -52,7 +52,7 @@ final class Saver {
   private final Bank bank;
   private final History history;
   private final DeadLetters deadLetters;
-  private final Images images;
+
   private final Order order;
   private final Tally tally;
   private final Reporter reporter;
@@ -64,7 +64,6 @@ final class Saver {
   Saver(
       FeedSettings settings,
       Bank bank,
-      Topic topic,
       History history,
       DeadLetters deadLetters,
       Order order,
@@ -77,17 +76,11 @@ final class Saver {
     this.order = order;
     this.tally = tally;
     this.reporter = reporter;
-    images = new Images(settings, topic, bank.name());
   }
 
   /** Goes on counting the bad records in a row, which a restart must not forget. */
   void goOnAfter(Position newest) {
     badInAll = newest.badInAll();
-  }
-
-  /** The records that it has read may no longer be those before the positions. */
-  void forget() {
-    images.forget();
   }
 
   /**
@@ -131,7 +124,10 @@ final class Saver {
       long offset = item.record.offset();
       if (deadLetters.has(item.record)) {
         item.refuse("it is among the dead letters");
-      } else if (!item.hasId() && deadLetters.hasUnsigned(item.record) && !item.isOtherHeader) {
+      } else if (!item.hasId()
+          && !item.isChange()
+          && deadLetters.hasUnsigned(item.record)
+          && !item.isOtherHeader) {
         item.refuse("release 0.5 wrote a dead letter for it too. Resend only one of the two");
       } else {
         boolean waits = !order.allows(item);
@@ -141,7 +137,7 @@ final class Saver {
           hasWaited.add(partition);
           return new Waits(item);
         }
-        images.pair(item, items.subList(0, at), rules);
+
         item.passedOver.forEach(this::notePassedOver);
       }
     }
@@ -164,10 +160,6 @@ final class Saver {
       long to = after == items.size() ? end : items.get(after).record.offset();
       List<Item> bad = batch.items.stream().filter(item -> item.problem != null).toList();
       try {
-        if (!batch.items.isEmpty() && !batch.items.getFirst().renamed.isEmpty()) {
-          deleteRenamed(partition, batch, to, rules);
-          continue;
-        }
         if (bad.isEmpty()) {
           saveBatch(partition, batch, bad, to, rules);
         } else {
@@ -190,23 +182,6 @@ final class Saver {
     return true;
   }
 
-  /** A kill between this and the batch only has it done again. */
-  private void deleteRenamed(int partition, Batch batch, long end, Rules rules) {
-    Item first = batch.items.getFirst();
-    // So nothing is deleted by a consumer that has been overtaken.
-    bank.check(offsets(partition, Position.at(end)), Batch.EMPTY, Profile.NONE);
-    try {
-      for (Item delete : first.renamed) {
-        bank.save(new Batch(List.of(delete), 1), Bank.amountsAsIn(rules.profile()));
-      }
-      first.renamed = List.of();
-    } catch (Refused refused) {
-      first.refuse(
-          "its update changes what names the row, and the old one cannot be deleted: "
-              + reason(refused.refusal()));
-    }
-  }
-
   private Load.Part offsets(int partition, Position to) {
     return new Load.Part(
         Streams.ofPartition(history.topicId, partition),
@@ -221,7 +196,7 @@ final class Saver {
   private Profile onTop(int partition, Batch batch, Rules rules) {
     Profile amounts = Bank.amountsAsIn(rules.profile());
     int members = history.trails.of(partition).banksAt(history.of(partition).next());
-    return batch.rows.stream().anyMatch(Item::hasId)
+    return batch.rows.stream().anyMatch(item -> item.hasId() || item.isChange())
         ? amounts
         : amounts.with(rules.withOnly(members));
   }
@@ -295,19 +270,12 @@ final class Saver {
   /** A record that lacks the id which its own source's other rows have stops no feed. */
   private boolean isOddOneOut(Item item, Refusal refusal) {
     return !item.hasId()
+        && !item.isChange()
         && refusal.way().startsWith("ids")
         && refusal.source().equals(settings.reading().source());
   }
 
   private static String reason(Refusal refusal) {
-    return refusal
-        .detail()
-        .replaceFirst("^line \\d+: ", "")
-        .replace("an earlier row has", "a saved transfer has")
-        .replaceAll("([Ss]end the header )?Unchecked: add", "use --as-new")
-        .replace("Unchecked: skip", "--resume")
-        .replaceAll("[Ss]end the header Outsiders: true", "add --outsiders")
-        .replaceAll("[Ss]end the header Literal-Ids: true", "add --literal-ids")
-        .replaceAll("([Ss]end )?the header Correct: true", "add --correct");
+    return refusal.inOptions().replace("an earlier row has", "a saved transfer has");
   }
 }

@@ -240,7 +240,7 @@ class HistoryTest extends OnABroker {
         Order order = new Order(settings, topic, history, "a")) {
       order.expire(beforeB);
       var _ =
-          new Saver(settings, bank, topic, history, letters, order, new Tally(), Reporter.SILENT)
+          new Saver(settings, bank, history, letters, order, new Tally(), Reporter.SILENT)
               .save(new Fetcher.Run(0, List.of(record), 1), beforeB);
     }
     assertEquals(before, scene.books());

@@ -76,9 +76,9 @@ class RecordReaderTest {
   @Test
   void aChangeEventsOwnFieldsAreNotThoseOfItsRow() {
     String profile =
-        "{'columns':{'from_bank':'after.b','from_account':'after.x','to_bank':'after.c','to_account':'after.y','amount':'after.sum'}}";
+        "{'row_key':'after.id','columns':{'from_bank':'after.b','from_account':'after.x','to_bank':'after.c','to_account':'after.y','amount':'after.sum'}}";
     String event =
-        "{'op':'c','transaction':{'id':'7'},'before':{'pending':true},'after':{'b':'a','x':1,'c':'a','y':2,'sum':3%s}}";
+        "{'op':'c','transaction':{'id':'7'},'before':{'pending':true},'source':{'lsn':5},'after':{'id':1,'b':'a','x':1,'c':'a','y':2,'sum':3%s}}";
     assertNull(read(profile, event.formatted("")).question);
     assertNotNull(read(profile, event.formatted(",'transaction_id':'1'")).question);
   }

@@ -238,40 +238,24 @@ class RecordsTest extends OnABroker {
   }
 
   @Test
-  void aDeleteInAnAddedPartitionWaitsForItsInsert() {
-    Command command = new Command(scene, "grown", 2);
-    scene.send(
-        "grown",
-        0,
-        IntStream.range(0, 3000)
-            .mapToObj(at -> json("'amount':1,'op':'c','tx_id':'g" + at + "'"))
-            .toList());
-    awaitAnotherTimestamp();
-    scene.send("grown", 1, List.of(json("'amount':1,'op':'d','tx_id':'g2999'")));
-    command.once();
-    assertEquals(before.cents() + 299_900, scene.books().cents());
-  }
-
-  @Test
-  void aDeleteWaitsForItsInsertInAnyPartition() {
+  void aCorrectionWaitsForItsRowInAnyPartition() {
     Command command = new Command(scene, "rehashed", 2);
+    command.correct = true;
     scene.send("rehashed", 0, List.of(EURO));
     scene.send("rehashed", 1, List.of(EURO));
     command.once();
     scene.send(
         "rehashed",
         0,
-        IntStream.range(0, 3000)
-            .mapToObj(at -> json("'amount':1,'op':'c','tx_id':'r" + at + "'"))
-            .toList());
+        IntStream.range(0, 3000).mapToObj(at -> json("'amount':1,'tx_id':'r" + at + "'")).toList());
     awaitAnotherTimestamp();
     scene.send(
         "rehashed",
         1,
         List.of(
-            json("'amount':1,'op':'d','tx_id':'r2999'"), json("'amount':5,'op':'u','tx_id':'r0'")));
+            json("'amount':1,'status':'void','tx_id':'r2999'"), json("'amount':5,'tx_id':'r0'")));
     awaitAnotherTimestamp();
-    command.send(json("'amount':7,'op':'u','tx_id':'r0'"));
+    command.send(json("'amount':7,'tx_id':'r0'"));
     command.once();
     assertEquals(Map.of(), scene.deadLetters("rehashed"));
     assertEquals(before.cents() + 200 + 299_900 + 600, scene.books().cents());
@@ -307,155 +291,6 @@ class RecordsTest extends OnABroker {
     command.profile = "{\"columns\": {\"transaction_id\": \"transaction.id\"}}";
     assertEquals("1 records saved, 1 repeated, 0 skipped, 0 dead letters", command.once());
     assertTrue(command.notes.toString().contains("merchant.currency"), command.notes::toString);
-  }
-
-  @Test
-  void anUpdateThatRenamesItsRowDeletesTheOldOneHoweverItsImagesAreCut() {
-    Command command = new Command(scene, "images", 1);
-    command.header =
-        "from_bank,from_account,to_bank,to_account,amount,tx_id,_change_type,_commit_version";
-    for (int id = 1; id <= 4; id++) {
-      command.send("a,x,b,y,100,i" + id + ",insert,1");
-    }
-    command.send(
-        "a,x,b,y,100,i1,update_preimage,2",
-        "b,y,a,x,100,i1,update_postimage,2",
-        "a,x,b,y,-1,i2,update_postimage,2",
-        "a,x,b,y,100,i2,update_preimage,2",
-        "a,x,b,y,100,i3,update_preimage,2",
-        "a,x,b,y,100,i4,update_preimage,2");
-    command.once();
-    assertEquals(before.cents() + 19_900, scene.books().cents());
-    command.send("b,y,a,x,100,i3,update_postimage,2", "a,x,b,y,7,i4,update_postimage,2");
-    command.once();
-    assertEquals(Map.of(), scene.deadLetters("images"));
-    assertEquals(before.cents() + 600, scene.books().cents());
-  }
-
-  @Test
-  void anOldImageMayHaveALowerVersionThanItsUpdate() {
-    Command command = new Command(scene, "bumped", 1);
-    command.header = "from_bank,from_account,to_bank,to_account,amount,tx_id,version,__$operation";
-    command.send(
-        "a,x,b,y,100,bumped,1,2",
-        "a,x,b,y,100,bumped,1,3",
-        "a,x,b,y,101,bumped,2,4",
-        "a,x,b,y,101,bumped,2,3");
-    command.once();
-    command.send("b,y,a,x,90,bumped,3,4");
-    command.once();
-    assertEquals(before.cents(), scene.books().cents());
-    command.send("a,x,b,y,7,bumped,4,4", "b,y,a,x,90,bumped,3,3");
-    command.once();
-    assertEquals(Map.of(), scene.deadLetters("bumped"));
-    assertEquals(before.cents() + 700, scene.books().cents());
-  }
-
-  @Test
-  void anInsertBeatsTheDeleteOfItsCommitInATableWithVersionsOfItsOwn() {
-    Command command = new Command(scene, "overwritten", 1);
-    String row = "'amount':1,'tx_id':'over','version':1,'_change_type':'%s','_commit_version':%d";
-    command.send(json(row.formatted("insert", 5)), json(row.formatted("insert", 6)));
-    command.once();
-    command.send(json(row.formatted("delete", 6)));
-    command.once();
-    assertEquals(before.plus(1, 100), scene.books());
-    command.send(json(row.formatted("delete", 7)), json(row.formatted("insert", 7)));
-    command.once();
-    assertEquals(before.plus(1, 100), scene.books());
-    command.send(json(row.formatted("delete", 8)));
-    command.once();
-    assertEquals(before, scene.books());
-  }
-
-  @Test
-  void alsoIfTheyAreFarApart() {
-    Command command = new Command(scene, "apart", 2);
-    String row = "'amount':1,'tx_id':'far','version':1,'_change_type':'%s','_commit_version':%d";
-    command.send(json(row.formatted("insert", 5)), json(row.formatted("insert", 6)));
-    command.once();
-    scene.send("apart", 1, List.of(json(row.formatted("delete", 6))));
-    command.once();
-    assertEquals(before.plus(1, 100), scene.books());
-    scene.send("apart", 1, List.of(json(row.formatted("delete", 7))));
-    command.once();
-    assertEquals(before, scene.books());
-  }
-
-  @Test
-  void aFailedAttemptAfterAPurgeLeavesThePayment() {
-    Command command = new Command(scene, "purged", 1);
-    for (String step : List.of("c failed", "c booked", "d failed", "c failed")) {
-      String fields = "'amount':1,'tx_id':'purged','__op':'%s','status':'%s'";
-      command.send(json(fields.formatted((Object[]) step.split(" "))));
-    }
-    command.once();
-    assertEquals(before.plus(1, 100), scene.books());
-  }
-
-  @Test
-  void anInsertFromBeforeItsDeleteRevivesNothing() {
-    Command command = new Command(scene, "replayed", 1);
-    String row = "'amount':1,'tx_id':'replayed','op':'%s','__lsn':%d";
-    String insert = json(row.formatted("c", 5));
-    command.send(insert, json(row.formatted("d", 6)), insert);
-    command.once();
-    assertEquals(before, scene.books());
-  }
-
-  @Test
-  void aRowStartsAnewAfterItsDelete() {
-    Command command = new Command(scene, "anew", 1);
-    String row = "'amount':%d,'tx_id':'anew','op':'%s'";
-    command.send(json(row.formatted(1, "c")), json(row.formatted(1, "d")));
-    command.send(json(row.formatted(2, "c")), json(row.formatted(2, "d")));
-    command.once();
-    command.send(json(row.formatted(3, "c")), json(row.formatted(4, "c")));
-    command.once();
-    assertEquals(Set.of("anew-0@5"), scene.deadLetters("anew").keySet());
-    assertEquals(before.cents() + 300, scene.books().cents());
-  }
-
-  @Test
-  void aLateOldImageDeletesNoRowThatHasKeptItsName() {
-    Command command = new Command(scene, "late", 1);
-    command.profile = "{\"outsiders\": true, \"bank_names\": {\"BIC\": \"a\"}}";
-    command.correct = true;
-    command.header =
-        "from_bank,from_account,to_bank,to_account,amount,tx_id,METADATA$ACTION,METADATA$ISUPDATE";
-    command.send("BIC,x,b,y,1,late,INSERT,false", "a,z,b,y,1,late,INSERT,true");
-    command.once();
-    command.send("BIC,x,b,y,1,late,DELETE,true");
-    assertEquals("0 records saved, 0 repeated, 1 skipped, 0 dead letters", command.once());
-    assertEquals(before.plus(1, 100), scene.books());
-  }
-
-  @Test
-  void aDeleteOfAFailedPaymentIsNotTakenForADebit() {
-    Command command = new Command(scene, "purge", 1);
-    String row = "'amount':1,'tx_id':'purge-%s','status':'%1$s','Op':'%s'";
-    command.send(
-        json(row.formatted("failed", "I")),
-        json(row.formatted("failed", "D")),
-        json(row.formatted("booked", "D")));
-    command.once();
-    assertEquals(Set.of("purge-0@2"), scene.deadLetters("purge").keySet());
-  }
-
-  @Test
-  void aDWithAVersionIsADeadLetterUnlessItsRowIsInAnyPartition() {
-    Command command = new Command(scene, "debits", 2);
-    String row = "'amount':1,'tx_id':'debit-%s','version':%d,'op':'%s'";
-    scene.send("debits", 0, Collections.nCopies(2000, json(row.formatted("other", 1, "I"))));
-    command.send(json(row.formatted("deleted", 1, "I")));
-    awaitAnotherTimestamp();
-    scene.send(
-        "debits",
-        1,
-        List.of(json(row.formatted("deleted", 2, "D")), json(row.formatted("unknown", 1, "D"))));
-    command.once();
-    assertEquals(Set.of("debits-1@1"), scene.deadLetters("debits").keySet());
-    assertEquals(before.cents() + 100, scene.books().cents());
   }
 
   @Test

@@ -161,6 +161,10 @@ final class Scene implements AutoCloseable {
     send(producer, topic, partition, values);
   }
 
+  void send(String topic, int partition, String key, @Nullable String value) {
+    var _ = Tasks.result(producer.send(new ProducerRecord<>(topic, partition, key, value)));
+  }
+
   static void send(
       Producer<String, String> by,
       String topic,

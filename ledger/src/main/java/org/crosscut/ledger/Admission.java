@@ -2,11 +2,16 @@ package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Terms.Unchecked;
+import org.crosscut.ledger.Transfer.Alias;
 import org.crosscut.ledger.Ways.Use;
 import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Operation;
 import org.crosscut.ledger.store.Extent;
 
 /**
@@ -28,6 +33,11 @@ final class Admission {
 
   /** By day, the saved rows that a stream may have sent under other names, or none. */
   private final Int2ObjectMap<List<Use>> ofOtherFeeds = new Int2ObjectOpenHashMap<>();
+
+  /** By what a change can be looked up with, some saved rows that it would not find. */
+  private final Map<Reach, Optional<Use>> unreached = new HashMap<>();
+
+  private record Reach(boolean hasId, boolean mayBeReceipt, boolean isSinceChangeover) {}
 
   Admission(LedgerState state, Batch batch) {
     this.state = state;
@@ -117,6 +127,60 @@ final class Admission {
   }
 
   /**
+   * The same for an update or a delete whose key is unknown. It may have come before its insert.
+   * But its row may also be saved where neither its key nor its id leads.
+   */
+  boolean admitsUnknownKey(Transfer row) {
+    boolean replaces = row.operation == Operation.UPDATE || row.operation == Operation.DELETE;
+    if (!replaces || !guards(row) || sender.unchecked() == Unchecked.ADD) return true;
+    boolean isSinceChangeover = sender.changedOver() && row.day != Bins.UNDATED;
+    boolean mayBeReceipt = row.isBare || row.role == Role.FROM_OUTSIDER;
+    Optional<Use> use =
+        unreached.computeIfAbsent(
+            new Reach(row.has(Alias.ID), mayBeReceipt, isSinceChangeover), this::firstUnreached);
+    if (use.isEmpty() || !(row.isBare || hasKnownAccount(row))) return true;
+    if (sender.unchecked() == Unchecked.SKIP) return false;
+    throw new Refused(
+        Refusal.ofRow(
+            Refusal.HORIZON,
+            row,
+            ("this changes a row whose key the bank does not know. Its payment may be among the rows"
+                    + " that %s (source %s), which this change cannot reach. If the two sources have"
+                    + " no transfer in common, declare disjoint_from. Otherwise send its insert"
+                    + " first, or send the header Unchecked: add to take such rows as new, or"
+                    + " Unchecked: skip to leave them out")
+                .formatted(
+                    isForgotten(use.get())
+                        ? "are from before the horizon"
+                        : use.get().way().describe(),
+                    use.get().source())));
+  }
+
+  private boolean hasKnownAccount(Transfer row) {
+    return (row.role.knowsPayer() && row.find(row.payerAt, state.books) >= 0)
+        || (row.role.knowsPayee() && row.find(row.payeeAt, state.books) >= 0);
+  }
+
+  private Optional<Use> firstUnreached(Reach reach) {
+    return state.ways.all().stream()
+        .filter(use -> use.rows() > 0 && !state.sources.areDisjoint(sender, use.source()))
+        .filter(use -> isForgotten(use) || !(reach.isSinceChangeover || reaches(reach, use)))
+        .findFirst();
+  }
+
+  private boolean isForgotten(Use use) {
+    return state.names.isBeforeHorizon(use.day(), false);
+  }
+
+  /** A non-member's receipt has its payer in its name, which a change may lack or alter. */
+  private boolean reaches(Reach reach, Use use) {
+    if (hasSameKeys(use)) return true;
+    if (!reach.hasId || !isComparable(use)) return false;
+    return use.way().isKeyed()
+        || (batch.way().isKeyedById() && !(use.isOutside() && reach.mayBeReceipt));
+  }
+
+  /**
    * An earlier release's rows up to its last day, and those of a day that has no comparable ones.
    */
   private List<Use> unnamedOn(int day) {
@@ -194,9 +258,18 @@ final class Admission {
         .toList();
   }
 
+  private boolean hasSameKeys(Use use) {
+    return use.way().isKeyed()
+        && use.way().key().equals(batch.way().key())
+        && use.source().equals(sender.source());
+  }
+
   private boolean isComparable(Use use) {
-    return use.way().equals(batch.way())
-        && !(batch.guarded() && use.way().isBySource() && !use.source().equals(sender.source()));
+    Way way = use.way().plain();
+    boolean isOwn = use.source().equals(sender.source());
+    if (hasSameKeys(use)) return true;
+    if (way.equals(Way.CHANGES)) return false;
+    return way.equals(batch.way().plain()) && !(batch.guarded() && way.isBySource() && !isOwn);
   }
 
   /** Undated rows may be of any day. But a feed cannot stop for that, nor to go on as it did. */

@@ -160,7 +160,8 @@ record Batch(
   @Override
   public byte[] encode() {
     int tag = revised ? Entry.REVISED_BATCH : guarded ? Entry.GUARDED_BATCH : Entry.BATCH;
-    ByteWriter out = new ByteWriter(rows.length + 1024).writeByte(tag);
+    ByteWriter out =
+        new ByteWriter(rows.length + 1024).writeByte(way.isKeyed() ? Entry.KEYED_BATCH : tag);
     out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest).writeString(currency);
     sender.write(out);
     out.writeString(way.name());

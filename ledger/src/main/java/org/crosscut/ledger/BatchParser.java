@@ -3,11 +3,13 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.rows.BankIndex;
 import org.crosscut.ledger.rows.BankNames;
 import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.ChangeColumns;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -17,7 +19,6 @@ import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile;
-import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.RowShape;
 import org.crosscut.ledger.rows.WrittenAmount;
@@ -42,10 +43,11 @@ final class BatchParser {
 
   /** A file's batches name their currency in a header, and their rows say who paid. */
   static final Profile OF_FILES =
-      Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
+      Profile.parse(
+          "{\"columns\": {\"currency\": \"\", \"direction\": \"\", \"operation\": \"\"}}");
 
   /** A batch, the line of each of its rows, and the first line that names its currency. */
-  record Parsed(Batch batch, IntList lines, long currencyLine, DoubtedDeletes deletes) {
+  record Parsed(Batch batch, IntList lines, long currencyLine) {
     /** Says which line the ledger has refused. */
     Refused locate(Refusal refusal) {
       if (refusal.cause().equals(Refusal.CURRENCY)) {
@@ -59,7 +61,7 @@ final class BatchParser {
   private final Members members;
   private final boolean guarded;
   private final boolean correct;
-  private final boolean ofFile;
+
   private final BankIndex bankNames;
   private final Profile profile;
   private final CsvScanner row;
@@ -67,13 +69,13 @@ final class BatchParser {
   private final Meaning meaning;
   private final Way way;
   private final RowNames names;
-  private final SiblingNames siblingNames;
+  private final @Nullable ChangeWriter changes;
   private final FileColumns fileColumns;
-  private final DoubtedDeletes deletes;
+
   private final int neededFields;
   private final boolean isPlain;
   private final boolean named;
-  private final boolean streamed;
+
   private final boolean skips;
   private final boolean[] hasLeft;
   private final @Nullable KnownAccounts known;
@@ -101,7 +103,7 @@ final class BatchParser {
       @Nullable KnownAccounts known) {
     this.guarded = guarded;
     correct = terms.correct();
-    ofFile = terms.file() != null;
+
     this.members = members;
     this.known = known;
     hasLeft = new boolean[members.names().size()];
@@ -123,6 +125,8 @@ final class BatchParser {
         Heading.of(header, headerLine, terms.file() == null ? stored : OF_FILES, terms.declared());
     profile = heading.profile;
     layout = heading.layout;
+    // No line is at fault, so a feed stops and does not set its rows aside one by one.
+    if (hasRow && !heading.lackOfKey.isEmpty()) throw new BadBatch(heading.lackOfKey, true);
     meaning =
         new Meaning(
             layout,
@@ -135,12 +139,9 @@ final class BatchParser {
     currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);
-    streamed = guarded && !ofFile && way.isById() && meaning.hasOperations();
-    transfer.streamed = streamed;
-    names = new RowNames(way, terms.source(), profile.idScope());
-    siblingNames = new SiblingNames(names, layout, meaning);
+    names = new RowNames(way.plain(), terms.source(), profile.idScope());
     fileColumns = new FileColumns(header, terms.file());
-    deletes = new DoubtedDeletes(layout, heading.operationsInDoubt);
+    changes = way.isKeyed() ? new ChangeWriter(layout, terms, way, names, fileColumns) : null;
     neededFields = heading.neededFields;
     isPlain = header.size() == 5 + fileColumns.counters() && heading.hasPlainProfile;
     skips = !profile.skip().isEmpty();
@@ -182,6 +183,13 @@ final class BatchParser {
   }
 
   private Way wayOf(Terms terms) {
+    ChangeColumns keyed = layout.changes();
+    if (keyed != null && hasRow) {
+      // A batch of tombstones need not have the column of ids.
+      boolean hasIds =
+          layout.has(Column.TRANSACTION_ID) || keyed.keyName().equals(ChangeColumns.BY_ID);
+      return (hasIds ? Way.ids(profile.idScope()) : Way.CHANGES).keyedBy(keyed.keyName());
+    }
     if (layout.has(Column.TRANSACTION_ID)) return Way.ids(profile.idScope());
     if (terms.file() == null) return Way.KEYS;
     return layout.has(Column.BOOKING_DATE) ? Way.DATED_ROWS : Way.UNDATED_ROWS;
@@ -197,7 +205,11 @@ final class BatchParser {
             "the row has " + row.fields() + " fields, and the header " + layout.header().size());
       }
       lines.add((int) row.line());
-      if (!readTransfer()) leaveOut();
+      if (changes != null) {
+        readChange(changes);
+      } else if (!readTransfer(null)) {
+        Transfer.writeVoid(rows);
+      }
       lineEnds = row.hasLineEnd();
       if (lines.size() % KnownAccounts.MOST_ROWS == 0) encodeRows();
     }
@@ -209,10 +221,27 @@ final class BatchParser {
     }
   }
 
-  private void leaveOut() {
-    if (streamed && meaning.hasStatus()) names.addAsLeftOut(transfer, row, layout);
-    if (transfer.hasAliases()) ids++;
-    transfer.writeVoid(rows);
+  /** A change whose row is left out still ends the row that its key had. */
+  private void readChange(ChangeWriter writer) {
+    Change change = Objects.requireNonNull(meaning.changeOf(row));
+    if (change.isIgnored()) {
+      Transfer.writeVoid(rows);
+      return;
+    }
+    writer.begin(transfer, row, change, lines.size() - 1);
+    ids += 3;
+    if (change.isTombstone() ? readsAsWhole(change) : readTransfer(change)) return;
+    writer.writeBare(transfer, meaning.bare(row, change), rows);
+    ids += members.names().size() / 4;
+  }
+
+  /** A tombstone needs only its key. If it has more, that may lead to a plain row. */
+  private boolean readsAsWhole(Change tombstone) {
+    try {
+      return meaning.isWhole(row) && readTransfer(tombstone);
+    } catch (BadBatch | Misread _) {
+      return false;
+    }
   }
 
   private void encodeRows() {
@@ -243,15 +272,13 @@ final class BatchParser {
             profile.changeover() != null,
             terms.correct(),
             terms.unchecked(),
-            guarded ? terms.recovery() : Recovery.NONE);
+            guarded && changes == null ? terms.recovery() : Recovery.NONE);
     FileLoad file = terms.file();
     boolean afterALoss = sender.recovery().turn() != Recovery.Turn.SURE;
     Batch batch =
         new Batch(
             guarded,
-            guarded
-                && way.isById()
-                && (streamed || (file == null ? correct : file.hasUpdates()) || afterALoss),
+            guarded && way.isById() && ((file == null && correct) || afterALoss),
             RowNames.ofKey(key),
             RowNames.ofBody(csv),
             currencies.one(),
@@ -264,7 +291,7 @@ final class BatchParser {
             lines.size(),
             known == null ? Prefix.EMPTY : known.prefix(),
             encoded.toArray());
-    return new Parsed(batch, lines, currencies.firstLine(), deletes);
+    return new Parsed(batch, lines, currencies.firstLine());
   }
 
   /** Moves to the next row that is not blank, if there is one. */
@@ -290,11 +317,10 @@ final class BatchParser {
   }
 
   /** Encodes the row, unless it is one to leave out. */
-  private boolean readTransfer() {
+  private boolean readTransfer(@Nullable Change change) {
     from.read(row, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.read(row, layout.field(Column.TO_ACCOUNT), profile.literalIds());
-    if (skips || from.isEmpty()) meaning.requireWholeIfChange(row);
-    transfer.corrects = false;
+
     transfer.clearAliases();
     if (skips && isDeclaredSkipped()) return false;
     int fromBank = readBank(Column.FROM_BANK);
@@ -308,18 +334,17 @@ final class BatchParser {
             ? Facts.PLAIN
             : meaning.read(
                 row,
+                change,
                 transfer.amount.signum(),
                 fromBank == members.self() || fromBank == OUTSIDER,
                 toBank == members.self() || toBank == OUTSIDER);
-    if (facts == null) {
-      transfer.corrects = meaning.lastChange().compareTo(Change.UPDATE) >= 0;
-      if (streamed) siblingNames.addToVoid(transfer, row);
-      return false;
-    }
+    if (facts == null) return false;
     transfer.beforeChangeover = meaning.isBeforeChangeover(facts.day());
     from.check(row, Column.FROM_ACCOUNT, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.check(row, Column.TO_ACCOUNT, layout.field(Column.TO_ACCOUNT), profile.literalIds());
-    if (layout.currencyField() != Layout.ABSENT && layout.currencyField() < row.fields()) {
+    if (layout.currencyField() != Layout.ABSENT
+        && layout.currencyField() < row.fields()
+        && (change == null || facts.payment())) {
       currencies.see(row.text(layout.currencyField()), row.line());
     }
     if (facts.negated()) {
@@ -330,7 +355,7 @@ final class BatchParser {
     } else {
       write(facts, fromBank, from, toBank, to);
     }
-    deletes.see(row, lines.size() - 1, facts, transfer);
+
     return true;
   }
 
@@ -377,12 +402,16 @@ final class BatchParser {
 
   private void name(Facts facts, AccountId payer, AccountId payee, boolean payeeIsHere) {
     String written = fileColumns.writtenAmount(row);
-    if (layout.has(Column.TRANSACTION_ID)) {
+    if (changes != null || layout.has(Column.TRANSACTION_ID)) {
       transfer.version = facts.version();
       transfer.payment = facts.payment();
-      transfer.corrects = facts.corrects();
+
       transfer.written = written.isEmpty() ? 0 : names.ofWritten(written);
-      nameById(facts, payer, payee, payeeIsHere);
+      if (changes == null) {
+        nameById(facts, payer, payee, payeeIsHere);
+      } else if (!facts.id().isEmpty()) {
+        names.addPlainNames(transfer, facts.id(), payer, payee, isPayeesEntry(facts, payeeIsHere));
+      }
       return;
     }
     if (facts.day() == Facts.UNDATED && layout.has(Column.BOOKING_DATE)) {
@@ -400,41 +429,27 @@ final class BatchParser {
       names.nameById(transfer, facts.id(), payer, payee, received);
       return;
     }
-    boolean updates = !ofFile && facts.change() == Change.UPDATE;
-    transfer.mayBook = updates && facts.version() == Facts.NO_VERSION && meaning.hasStatus();
     transfer.again = facts.id().isEmpty();
     if (transfer.again) {
       names.nameWithoutId(transfer, payer, payee);
       return;
     }
-    boolean payeesEntry =
-        fileColumns.isPayeesEntry(row, received || (facts.swapped() && payeeIsHere));
+    boolean payeesEntry = isPayeesEntry(facts, payeeIsHere);
     // A mirror may correct a receipt from before its bank joined.
-    boolean isOrdered = correct || facts.corrects() || facts.version() != Facts.NO_VERSION;
+    boolean isOrdered = correct || facts.version() != Facts.NO_VERSION;
     String outsider =
         transfer.role == Role.FROM_OUTSIDER || (received && isOrdered)
             ? meaning.bank(row, facts.swapped() ? Column.TO_BANK : Column.FROM_BANK)
             : "";
     names.nameById(transfer, facts.id(), payer, payee, payeesEntry);
     names.addAliases(transfer, facts.id(), payer, payee, payeesEntry, payeeIsHere, outsider);
-    if (updates) names.addOtherSign(transfer, facts.id(), payer, payee, payeesEntry);
-    // A file's own reader looks for the rows that its updates rename.
-    names.addLeads(
-        transfer, facts.id(), payeeIsHere ? payee : payer, ofFile ? Change.NONE : facts.change());
-    if (streamed) addAliasesOfStream(facts, payer, payee, payeesEntry);
-    if (fileColumns.isImage(row)) transfer.set(Transfer.Alias.IMAGE, 0, 0);
+    names.addLead(transfer, facts.id(), payeeIsHere ? payee : payer);
     if (transfer.hasAliases()) ids++;
   }
 
-  private void addAliasesOfStream(
-      Facts facts, AccountId payer, AccountId payee, boolean payeesEntry) {
-    names.addScopeLeads(transfer, facts.id(), payer, payee, payeesEntry);
-    // With a version, a pending row has the name that it will be booked under, but for its day.
-    boolean isNamedAlready = !facts.payment() && facts.version() != Facts.NO_VERSION;
-    if ((meaning.hasStatus() && !isNamedAlready) || profile.idScope().contains(Scope.DAY))
-      names.addAsWritten(transfer, row, layout);
-    siblingNames.add(transfer, row, facts);
-    if (deletes.needsSource(row, facts)) names.addSource(transfer);
+  private boolean isPayeesEntry(Facts facts, boolean payeeIsHere) {
+    return fileColumns.isPayeesEntry(
+        row, !transfer.role.knowsPayer() || (facts.swapped() && payeeIsHere));
   }
 
   private int readBank(Column end) {

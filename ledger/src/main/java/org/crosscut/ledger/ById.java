@@ -58,12 +58,6 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   private final int[] rowAt;
   final int[] slotOf;
 
-  /** The rows that are the newest of their name, which stood for no payment. */
-  final BitSet meetsNoPayment = new BitSet();
-
-  /** See {@link Siblings#isOfNoStream}. */
-  final BitSet ofNoStream = new BitSet();
-
   /** The rows that are saved as {@linkplain SavedRow#followed followed}. */
   final BitSet followed = new BitSet();
 
@@ -128,11 +122,6 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       case MIRROR -> NameSlots.space(role, row.otherBank());
       case FROM_OUTSIDER -> NameSlots.space(role, row.tag(row.payerAt));
     };
-  }
-
-  final void meet(Transfer row, @Nullable Known known) {
-    if (known == null || (!known.content.payment() && row.version > known.version))
-      meetsNoPayment.set(row.index);
   }
 
   /** Decides a row whose name is unknown, and says whether that is recorded. */

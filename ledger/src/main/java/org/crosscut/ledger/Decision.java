@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This class names rows by their batch's key and their offsets. Its subclasses add names.
  */
-sealed class Decision permits ById, ByContent, ByOffset {
+sealed class Decision permits ById, ByContent, ByOffset, ByRowKey {
   final LedgerState state;
   final Batch batch;
   final Admission admission;
@@ -83,6 +83,7 @@ sealed class Decision permits ById, ByContent, ByOffset {
   }
 
   static Decision of(LedgerState state, Batch batch) {
+    if (batch.way().isKeyed()) return new ByRowKey(state, batch);
     boolean guarded = batch.guarded();
     if (batch.way().isById()) {
       return guarded ? new GuardedById(state, batch) : new EarlyById(state, batch);

@@ -106,6 +106,7 @@ final class DryRun {
     BitSet added = new BitSet();
     IntStream.range(0, batch.count()).filter(row -> decision.adds[row] > 0).forEach(added::set);
     added.andNot(decision.correctedRows);
+    added.andNot(decision.repeatedRows);
     return Preview.Known.of(added, decision.repeatedRows, decision.correctedRows);
   }
 

@@ -29,7 +29,7 @@ final class EarlyById extends ById {
   void decide(Transfer row) {
     int slot = slotOf[row.index];
     Known known = known(slot, row);
-    meet(row, known);
+
     if (known == null) {
       if (decideNew(slot, row) && row.payment) leaveOutsideTotal(row);
     } else if (hasJoined(known.content(), row) && row.version >= known.version()) {

@@ -12,9 +12,9 @@ import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
- * One entry of a bank's log, version 4, or 5 if it has a sweep, 6 with the tag 6 or 7, and 7 with
- * the tag 8. Its first byte is the length of the format's name, which is below 64 as the ledger's
- * entries must be.
+ * One entry of a bank's log, version 4, or 5 if it has a sweep, 6 with the tag 6 or 7, 7 with the
+ * tag 8, and 8 with the tag 9. Its first byte is the length of the format's name, which is below 64
+ * as the ledger's entries must be.
  *
  * <pre>
  * Entry  = Envelope(Stamp Record*)
@@ -26,6 +26,7 @@ import org.crosscut.base.codec.UnsupportedFormat;
  *        | 6:u8 Batch                                              a {@linkplain Batch#guarded guarded} one
  *        | 7:u8                                                    the guards begin
  *        | 8:u8 Batch                                              a {@linkplain Batch#revised revised} one
+ *        | 9:u8 Batch                                              one of changes, by their row keys
  * Sources = count:varint name:string{count}
  * </pre>
  *
@@ -38,7 +39,8 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final int VERSION_OF_SWEEPS = 5;
 
   private static final int VERSION_OF_GUARDS = 6;
-  private static final int NEWEST = 7;
+  private static final int VERSION_OF_REVISIONS = 7;
+  private static final int NEWEST = 8;
   static final int BATCH = 1;
   private static final int SOURCE = 2;
   private static final int CURRENCY = 3;
@@ -47,6 +49,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
   static final int GUARDED_BATCH = 6;
   private static final int GUARDS = 7;
   static final int REVISED_BATCH = 8;
+  static final int KEYED_BATCH = 9;
 
   /** One record. */
   sealed interface Change permits Batch, Source, Currency, Limit, Sweep, Guards {
@@ -98,7 +101,8 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
 
   private static int versionOf(byte[] change) {
     return switch (change[0]) {
-      case REVISED_BATCH -> NEWEST;
+      case KEYED_BATCH -> NEWEST;
+      case REVISED_BATCH -> VERSION_OF_REVISIONS;
       case GUARDED_BATCH, GUARDS -> VERSION_OF_GUARDS;
       case SWEEP -> VERSION_OF_SWEEPS;
       default -> VERSION;
@@ -129,7 +133,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
       int tag = in.readByte();
       changes.add(
           switch (tag) {
-            case BATCH, GUARDED_BATCH, REVISED_BATCH -> Batch.read(in, tag);
+            case BATCH, GUARDED_BATCH, REVISED_BATCH, KEYED_BATCH -> Batch.read(in, tag);
             case GUARDS -> new Guards();
             case SOURCE -> new Source(in.readString(), in.readString(), readSources(in));
             case CURRENCY -> new Currency(in.readString());

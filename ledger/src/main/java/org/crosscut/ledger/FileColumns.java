@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * copy             with no ids: this is the file's k-th equal row, so the bank is to have k
  * again            with no ids: "true" adds the row on top of equal ones, once for this file's id
  * payees_entry     with ids by account: "true" if the id is a number in the payee's statement
- * image            with updates: "true" takes a non-member's receipt back only if this account paid
+ * inserted         of a change: "true" if the file has its row's insert too
  * </pre>
  */
 final class FileColumns {
@@ -23,14 +23,14 @@ final class FileColumns {
   private final int copy;
   private final int again;
   private final int payeesEntry;
-  private final int image;
+  private final int inserted;
 
   /**
    * @param file null if the batch is no file's, and so has none of these columns
    */
   FileColumns(List<String> columns, @Nullable FileLoad file) {
     List<String> header = file == null ? List.of() : columns;
-    image = file != null && file.hasUpdates() ? header.indexOf("image") : -1;
+    inserted = header.indexOf("inserted");
     writtenAmount = header.indexOf("written_amount");
     copy = header.indexOf("copy");
     again = header.indexOf("again");
@@ -66,8 +66,8 @@ final class FileColumns {
     return payeesEntry < 0 ? otherwise : isTrue(row, payeesEntry, "payees_entry");
   }
 
-  boolean isImage(CsvScanner row) {
-    return isTrue(row, image, "image");
+  boolean wasInserted(CsvScanner row) {
+    return isTrue(row, inserted, "inserted");
   }
 
   private static boolean isTrue(CsvScanner row, int field, String name) {

@@ -11,21 +11,10 @@ import java.util.regex.Pattern;
  * @param id the same whenever these rows are sent, in whatever order
  * @param basis the bank's, from {@link Holdings}, before the first dry run
  * @param note the sender's own; the bank keeps it, and does not read it
- * @param hasUpdates whether any of its rows is an update or a delete. This is not in the text: it
- *     comes as the header {@code File-Updates}, and makes each batch {@linkplain Batch#revised
- *     revised}.
  */
-public record FileLoad(String id, String basis, String note, boolean hasUpdates) {
+public record FileLoad(String id, String basis, String note) {
   private static final Pattern FORM =
       Pattern.compile("(\\S{1,%d} ){2}\\S{1,%d}".formatted(Load.MAX_ID_CHARS, Load.MAX_NOTE_CHARS));
-
-  public FileLoad(String id, String basis, String note) {
-    this(id, basis, note, false);
-  }
-
-  FileLoad withUpdates(boolean any) {
-    return new FileLoad(id, basis, note, any);
-  }
 
   /**
    * @throws BadBatch if the text is not of that form

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * The rules for ids. Every row but a mirror is the only copy of its payment, so all those are
  * guarded alike. A payment is first found, whatever name and role it was saved in, and then
  * compared without its role.
+ *
+ * <p>Release 0.6 also sent change streams through here. No new entry has their updates or aliases,
+ * but old ones must replay, so those branches and {@link Siblings} and {@link AwaitedUpdates} are
+ * frozen. {@code RecordedLogsTest} pins them.
  */
 final class GuardedById extends ById {
   /**
@@ -117,13 +121,16 @@ final class GuardedById extends ById {
       slotOf[row.index] = slotApart(row);
       found = null;
     }
+    if (found != null && PlainNames.isClaim(savedMark(found.slot))) {
+      decideClaimed(found.known, row);
+      return;
+    }
     int home = found == null ? slotOf[row.index] : found.home;
     if (turns.isReplay() && turns.leavesAlone(savedMark(home))) {
       repeated++;
       return;
     }
-    meet(row, found == null ? null : found.known);
-    if (siblings.isOfNoStream(row) && !(found != null && isEarly(found))) ofNoStream.set(row.index);
+
     Known paid = found != null && stands(found) ? found.known : null;
     if (found != null && isOfSibling(found, row)) {
       siblings.seeSkipped(row);
@@ -144,10 +151,23 @@ final class GuardedById extends ById {
     }
   }
 
-  /** Whether it may be from before the guards, when no stream left a trace. */
-  private boolean isEarly(Found found) {
-    SavedNames.Shelf shelf = slots.shelf(found.slot);
-    return shelf != null && shelf.isEarly();
+  /** The name is only a change stream's claim, so no plain row can take its payment back. */
+  private void decideClaimed(Known known, Transfer row) {
+    if (difference(known, row).isEmpty()) {
+      repeated++;
+    } else if (row.role == Role.MIRROR || succession(false, known, row) == Succession.OUTDATED) {
+      skipped++;
+    } else {
+      throw new Refused(
+          new Refusal(
+              "a change stream has this id, and says something else. Send this row as a change too,"
+                  + " with that stream's source and row_key. A first snapshot has the sequence 0",
+              Refusal.CONFLICT,
+              row.index + 1,
+              DayCount.text(row.day),
+              Refusal.OF_CHANGES,
+              ""));
+    }
   }
 
   /** Whether it deletes another row than the payment that has its name. */
@@ -363,7 +383,7 @@ final class GuardedById extends ById {
     return comparable ? row.version : Facts.NO_VERSION;
   }
 
-  private static boolean isTime(long version) {
+  static boolean isTime(long version) {
     return version >= FIRST_TIME && version <= LAST_TIME;
   }
 

@@ -26,8 +26,8 @@ final class Heading {
   final int neededFields;
   final boolean hasPlainProfile;
 
-  /** The field of {@link Layout#operationsInDoubt}, or {@link Layout#ABSENT}. */
-  final int operationsInDoubt;
+  /** See {@link Layout#lackOfKey}. */
+  final String lackOfKey;
 
   private final long line;
   private final Profile stored;
@@ -44,9 +44,9 @@ final class Heading {
         1
             + EnumSet.range(Column.FROM_BANK, Column.AMOUNT).stream()
                 .mapToInt(layout::field)
+                .filter(field -> field < header.size())
                 .reduce(0, Math::max);
-    String doubted = layout.operationsInDoubt();
-    operationsInDoubt = doubted == null ? Layout.ABSENT : header.indexOf(doubted);
+    lackOfKey = layout.lackOfKey();
     hasPlainProfile = PLAIN_PROFILES.contains(profile);
   }
 

@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.BatchParser.Parsed;
 import org.crosscut.ledger.Recovery.Turn;
@@ -62,6 +64,7 @@ public final class Intake {
   private final HeapShare heap = new HeapShare(HEAP_BYTES_A_BYTE_OF_CSV);
   private final ColdStart coldStart = new ColdStart();
 
+  private volatile BooleanSupplier mayChange = () -> true;
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable confirmMembers = () -> {};
   private volatile Consumer<String> agree = _ -> {};
@@ -73,6 +76,19 @@ public final class Intake {
   public Intake(Ledger ledger, Function<byte[], CompletableFuture<byte[]>> append) {
     this.ledger = ledger;
     log = new GroupCommit(append, ledger::stamp);
+  }
+
+  /** Has changes and row keys wait until the site's level allows {@link Levels#FOURTH}. */
+  public void takeChangesOnce(BooleanSupplier allowed) {
+    this.mayChange = allowed;
+  }
+
+  private void requireLevelOfChanges() {
+    if (mayChange.getAsBoolean()) return;
+    throw new Unavailable(
+        ("a change stream needs level %d. Upgrade all of this bank's nodes, end any hold on its level,"
+                + " declare the source's row_key, and send this again")
+            .formatted(Levels.FOURTH));
   }
 
   /** Has a batch that seems wrong wait until the ledger knows the latest keys and profiles. */
@@ -141,7 +157,6 @@ public final class Intake {
         () -> {
           Parsed parsed = parse("", csv, terms, null);
           Preview preview = DryRun.of(ledger, parsed, checkReversals);
-          parsed.deletes().check(ledger, parsed, catchUp);
 
           return preview;
         });
@@ -206,6 +221,10 @@ public final class Intake {
       throw new BadBatch("a profile has at most " + MAX_PROFILE_CHARS + " characters");
     }
     Profile profile = Terms.profile(json);
+    if (profile.sequence() != null) {
+      throw new BadBatch("a sequence numbers one export, so it is given with that, and not stored");
+    }
+    if (!profile.rowKey().isEmpty()) requireLevelOfChanges();
     String kept = profile.toJson();
     log.commit(new Entry.Source(Terms.sourceName(source), kept, profile.disjointFrom()).encode());
     return kept;
@@ -316,15 +335,23 @@ public final class Intake {
           Refusal.of(
               Refusal.STALE_BASIS, "this batch was read by other members than the bank has"));
     }
-    return coldStart.parse(
-        csv.length, () -> BatchParser.parse(members, true, key, csv, terms, source, known));
+    try {
+      Parsed parsed =
+          coldStart.parse(
+              csv.length, () -> BatchParser.parse(members, true, key, csv, terms, source, known));
+      if (parsed.batch().way().isKeyed()) requireLevelOfChanges();
+      return parsed;
+    } catch (BadBatch bad) {
+      // Until then no key can be declared, and a feed must not give its batch up.
+      if (bad.lacksRowKey()) requireLevelOfChanges();
+      throw bad;
+    }
   }
 
   private Receipt commit(String key, byte[] csv, Terms terms) {
 
     Parsed parsed = parse(key, csv, terms, ledger.knownAccounts());
     Batch batch = parsed.batch();
-    parsed.deletes().check(ledger, parsed, catchUp);
 
     DryRun.refuseIfEarlyReceiptStays(ledger, parsed, catchUp);
     if (!batch.currency().isEmpty()

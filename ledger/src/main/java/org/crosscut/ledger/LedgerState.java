@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 7, or 9 once it is guarded, beside the files that it
- * names:
+ * the file {@code ledger.manifest}, version 7, 9 once it is guarded, or 10 once it has had changes,
+ * beside the files that it names:
  *
  * <pre>
  * Manifest = Envelope(Books [AccountsAhead] Peers currency:string Watermark Sources Ways Loads
@@ -28,7 +28,10 @@ final class LedgerState implements AutoCloseable {
   private static final int VERSION_OF_GUARDS = 8;
 
   /** It numbers the files with updates, and has further bits in shelves and saved rows. */
-  private static final int NEWEST = 9;
+  private static final int VERSION_OF_REVISIONS = 9;
+
+  /** Its names may be row keys and claims, which release 0.6 would misread. */
+  private static final int NEWEST = 10;
 
   /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
@@ -51,6 +54,9 @@ final class LedgerState implements AutoCloseable {
 
   /** Whether the log has had an entry that release 0.5 cannot read, and so has left its rules. */
   volatile boolean guarded;
+
+  /** Whether a batch of changes has been saved. */
+  private boolean hasChanges;
 
   /** Null until the log names the members. Its state for rounds keeps them across a restore. */
   volatile @Nullable Members seated;
@@ -131,7 +137,9 @@ final class LedgerState implements AutoCloseable {
     Load hasAll =
         part != null && stream != null && stream.missing(part.rows()).isEmpty() ? stream : null;
     // Only an id, or a payment with a non-member, can show that a saved offset has news.
-    if (hasAll != null && !(batch.guarded() && (ways.hasOutside() || batch.way().isById()))) {
+    if (hasAll != null
+        && !(batch.guarded()
+            && (ways.hasOutside() || batch.way().isById() || batch.way().isKeyed()))) {
       return replay(batch, hasAll.position());
     }
     Decision decision = begin(batch, false);
@@ -206,6 +214,7 @@ final class LedgerState implements AutoCloseable {
 
   private Receipt save(Decision decision, long position, Stamp stamp) {
     Batch batch = decision.batch;
+    hasChanges |= batch.way().isKeyed();
     Postings postings = new Postings(this, batch, position, stamp);
     decision.postAll(postings);
     postings.finish();
@@ -273,7 +282,7 @@ final class LedgerState implements AutoCloseable {
     if (guarded) loads.writeChangeFiles(manifest);
     keys.checkpoint(folder, manifest);
     names.checkpoint(folder, manifest);
-    int version = guarded ? NEWEST : VERSION;
+    int version = hasChanges ? NEWEST : guarded ? VERSION_OF_REVISIONS : VERSION;
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, version, manifest.toArray()));
   }
 
@@ -293,7 +302,8 @@ final class LedgerState implements AutoCloseable {
     sources.read(manifest, guarded);
     ways.read(manifest, guarded);
     loads.read(manifest, guarded);
-    if (version == NEWEST) loads.readChangeFiles(manifest);
+    hasChanges = version == NEWEST;
+    if (version >= VERSION_OF_REVISIONS) loads.readChangeFiles(manifest);
     keys.restore(folder, manifest);
     names.restore(folder, manifest);
     manifest.expectEnd();

@@ -31,6 +31,9 @@ public record Refusal(
   public static final String BEGUN = "begun";
   public static final String STALE_BASIS = "stale_basis";
 
+  /** The {@link #way} of a conflict with a change stream's row. */
+  public static final String OF_CHANGES = "changes";
+
   /** The batch was read by an outdated profile, or list of members. No sender hears of this. */
   static final String STALE_RULES = "stale_rules";
 
@@ -45,6 +48,17 @@ public record Refusal(
 
   static Refusal ofRow(String cause, Transfer row, String detail) {
     return new Refusal(detail, cause, row.index + 1, DayCount.text(row.day), "", "");
+  }
+
+  /** The detail without its line, and with a command's options in place of the headers. */
+  public String inOptions() {
+    return detail
+        .replaceFirst("^line \\d+: ", "")
+        .replaceAll("([Ss]end the header )?Unchecked: add", "use --as-new")
+        .replace("Unchecked: skip", "--resume")
+        .replaceAll("[Ss]end the header Outsiders: true", "add --outsiders")
+        .replaceAll("[Ss]end the header Literal-Ids: true", "add --literal-ids")
+        .replaceAll("([Ss]end )?the header Correct: true", "add --correct");
   }
 
   Refusal atLine(long newLine) {

@@ -7,18 +7,13 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Transfer.Alias;
-import org.crosscut.ledger.rows.Change;
-import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
-import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile.Scope;
-import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.store.Decimal;
 
 /**
@@ -29,10 +24,7 @@ import org.crosscut.ledger.store.Decimal;
  * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
  * By bank    = way+16:u8 minus:u8 [day:u32] [source:bytes] id:string bank:string
  * By account = way+32:u8 minus:u8 [day:u32] account:bytes [source:bytes] id:string
- * Any day    = way+48:u8 payer:bytes payee:bytes [source:bytes] id:string [1:u8 if minus]
- * Any account= way+64:u8 day:u32 other:bytes amount:Decimal [source:bytes] id:string
- * As written = way+80:u8 minus:u8 cell:string* [source:bytes] id:string
- * Trace      = way+96:u8 what:string [minus:u8 cell:string* [source:bytes] id:string]
+ * By row key = 112:u8 source:bytes key:string
  * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
  * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
@@ -47,10 +39,7 @@ final class RowNames {
   private static final int BY_ID = 8;
   private static final int BY_BANK = 16;
   private static final int BY_OWN_ACCOUNT = 32;
-  private static final int ANY_DAY = 48;
-  private static final int ANY_ACCOUNT = 64;
-  private static final int AS_WRITTEN = 80;
-  private static final int TRACE = 96;
+  private static final int BY_ROW_KEY = 112;
   private static final int WRITTEN = 255;
 
   private final MessageDigest sha = sha256();
@@ -137,100 +126,32 @@ final class RowNames {
     }
   }
 
-  void addOtherSign(
-      Transfer row, String id, AccountId payer, AccountId payee, boolean payeesEntry) {
-    if (!row.payment || row.amount.signum() == 0) return;
-    spell(way, payeesEntry ? ofPayee : ofPayer, row.amount.signum() > 0, row.day, id, payer, payee);
-    name(row, Alias.OTHER_SIGN);
-  }
-
-  /** Gives the alias by its account here to a row that {@link Renames} records or asks about. */
-  void addLeads(Transfer row, String id, AccountId own, Change change) {
-    boolean isRecorded =
-        row.role == Role.FROM_OUTSIDER && (change != Change.NONE || ofPayer.payer());
-    if (!isRecorded && !row.has(Alias.OTHER_SIGN)) return;
+  /** Gives a non-member's receipt the alias by its account here, which {@link Renames} records. */
+  void addLead(Transfer row, String id, AccountId own) {
+    if (row.role != Role.FROM_OUTSIDER || !ofPayer.payer()) return;
     NameParts parts = new NameParts(ofPayer.day(), true, false, ofPayer.source());
     spell(way | BY_OWN_ACCOUNT, parts, row.amount.signum() < 0, row.day, id, own, own);
     name(row, Alias.BY_OWN_ACCOUNT);
   }
 
-  /** Gives a change stream's row the aliases that outlast a change of its day or its account. */
-  void addScopeLeads(
+  void nameByRowKey(Transfer row, String key) {
+    message.clear().writeByte(BY_ROW_KEY).writeBytes(source).writeString(key);
+    name(row);
+  }
+
+  /** Gives a change the names that {@link PlainNames} goes by. */
+  void addPlainNames(
       Transfer row, String id, AccountId payer, AccountId payee, boolean payeesEntry) {
-    if (!row.payment || row.role == Role.MIRROR) return;
-    if (ofPayer.day()) {
-      boolean minus = row.amount.signum() < 0;
-      spellOnAnyDay(id, payer, payee, minus);
-      name(row, Alias.ANY_DAY);
-      if (row.has(Alias.OTHER_SIGN)) {
-        spellOnAnyDay(id, payer, payee, !minus);
-        name(row, Alias.OTHER_SIGN_ANY_DAY);
-      }
+    boolean minus = row.amount.signum() < 0;
+    NameParts parts = payeesEntry ? ofPayee : ofPayer;
+    spell(way, parts, minus, row.day, id, payer, payee);
+    name(row, Alias.ID);
+    spell(way, parts, !minus, row.day, id, payer, payee);
+    name(row, Alias.OTHER_SIGN);
+    if (ofPayee.payee()) {
+      spell(way, payeesEntry ? ofPayer : ofPayee, minus, row.day, id, payer, payee);
+      name(row, Alias.OTHER_ENTRY);
     }
-    if (ofPayer.payer()) {
-      message.clear().writeByte(way | ANY_ACCOUNT).writeInt(row.day);
-      add(payeesEntry ? payer : payee);
-      amount.setWithoutTrailingZeros(row.amount).write(message, false);
-      endWith(id);
-      name(row, Alias.ANY_ACCOUNT);
-    }
-  }
-
-  private void spellOnAnyDay(String id, AccountId payer, AccountId payee, boolean minus) {
-    message.clear().writeByte(way | ANY_DAY);
-    add(payer);
-    add(payee);
-    endWith(id);
-    if (minus) message.writeBoolean(true);
-  }
-
-  /** It reads no meaning into the cells, since those of a row that is left out may have none. */
-  void addAsWritten(Transfer row, Row cells, Layout layout) {
-    message.clear().writeByte(way | AS_WRITTEN);
-    endAsWritten(row, cells, layout, isWrittenWithMinus(cells, layout), Alias.AS_WRITTEN);
-  }
-
-  static boolean isWrittenWithMinus(Row cells, Layout layout) {
-    return cells.bare(layout.field(Column.AMOUNT)).startsWith("-");
-  }
-
-  /** One of the aliases for {@link Siblings}. */
-  void addTrace(Transfer row, String what, Alias alias) {
-    message.clear().writeByte(way | TRACE).writeString(what);
-    name(row, alias);
-  }
-
-  void addSource(Transfer row) {
-    message.clear().writeByte(TRACE).writeBytes(source);
-    name(row, Alias.SOURCE);
-  }
-
-  /** Such an alias, with the cells as they are written. */
-  void addTrace(Transfer row, Row cells, Layout layout, boolean minus, String what, Alias alias) {
-    message.clear().writeByte(way | TRACE).writeString(what);
-    endAsWritten(row, cells, layout, minus, alias);
-  }
-
-  /** A row that is pending with no amount may be booked with either sign. */
-  void addAsLeftOut(Transfer row, Row cells, Layout layout) {
-    addAsWritten(row, cells, layout);
-    String written = cells.bare(layout.field(Column.AMOUNT));
-    if (written.chars().anyMatch(each -> each == '-' || (each >= '1' && each <= '9'))) return;
-    message.clear().writeByte(way | AS_WRITTEN);
-    endAsWritten(row, cells, layout, true, Alias.REVERSAL);
-  }
-
-  private void endAsWritten(Transfer row, Row cells, Layout layout, boolean minus, Alias alias) {
-    String id = cells.bare(layout.field(Column.TRANSACTION_ID));
-    if (id.isBlank()) return;
-    message.writeBoolean(minus);
-    List<Column> telling =
-        ofPayer.day() || ofPayer.payer()
-            ? List.of(Column.FROM_BANK, Column.DIRECTION, Column.FROM_ACCOUNT, Column.TO_ACCOUNT)
-            : List.of(Column.FROM_BANK, Column.DIRECTION);
-    telling.forEach(column -> message.writeString(cells.bare(layout.field(column))));
-    endWith(id);
-    name(row, alias);
   }
 
   /** Names a receipt among rows with ids by its content, and by how many equal ones precede it. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param followed whether a change stream has shown the payment from its insert on
  * @param changeFiles how many {@linkplain Loads#changeFilesBefore files with updates} are older
  * @param corrected whether it took another row's place under the guards, or a feed meant it to
- * @param mark see {@link Turns}
+ * @param mark see {@link Turns}, and for a claim {@link PlainNames}
  */
 record SavedRow(
     Role role,
@@ -309,6 +309,15 @@ record SavedRow(
       if (role != other.role || !payee.is(other.payee)) return "another payee";
       if (!hasAmountOf(other)) return "another amount";
       return isOnDayOf(other) ? "" : "another booking day";
+    }
+
+    /** Whether they are one transfer, though its other bank may have joined or left between. */
+    boolean agreesWith(Content other) {
+      if (!payment || !other.payment || role.isOutside() == other.role.isOutside()) {
+        return difference(other).isEmpty();
+      }
+      return (role.isOutside() ? difference(other.outside()) : outside().difference(other))
+          .isEmpty();
     }
 
     /** An undated row may be of any day. */

@@ -146,11 +146,6 @@ final class Siblings {
     if (overwrites) overwriting.put(row.low(Alias.NET_ROW), besideName(row));
   }
 
-  /** Whether it is a D in doubt, from a source that has shown no insert or update yet. */
-  boolean isOfNoStream(Transfer row) {
-    return !row.payment && row.has(Alias.SOURCE) && !isShown(row, Alias.SOURCE);
-  }
-
   /** Of an amount of zero: whether the stream has shown a refund with its id as no payment. */
   boolean mayZeroARefund(Transfer row) {
     return isShown(row, Alias.UNPAID_REFUND);

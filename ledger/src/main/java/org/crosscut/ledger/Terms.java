@@ -69,6 +69,11 @@ public record Terms(
     if (part != null && file != null) {
       throw new BadBatch("a batch is part of a stream (Load) or of a File, and not of both");
     }
+    if (flag(headers, "File-Updates")) {
+      throw new BadBatch(
+          "release 0.6 has guessed which rows this file's changes are of. Load it with this release's"
+              + " ingest, and --row-key");
+    }
     String json = decoded(headers, "Profile");
     Profile declared = json.isEmpty() ? Profile.NONE : profile(json);
     declared = flag(headers, "Literal-Ids") ? declared.with(LITERAL_IDS) : declared;
@@ -77,7 +82,7 @@ public record Terms(
         sourceName(Objects.requireNonNullElse(headers.apply("Source"), DEFAULT_SOURCE)),
         flag(headers, "Outsiders") ? declared.with(OUTSIDERS) : declared,
         part == null ? null : Load.Part.parse(part),
-        file == null ? null : FileLoad.parse(file).withUpdates(flag(headers, "File-Updates")),
+        file == null ? null : FileLoad.parse(file),
         flag(headers, "Correct"),
         unchecked(headers.apply("Unchecked")),
         banks(headers.apply("Banks")),

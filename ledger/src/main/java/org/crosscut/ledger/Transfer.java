@@ -1,11 +1,15 @@
 package org.crosscut.ledger;
 
+import java.util.List;
+import java.util.Objects;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Operation;
 import org.crosscut.ledger.store.Decimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable register for one row of a {@link Batch}. Its accounts are ranges of the batch's bytes.
@@ -14,9 +18,10 @@ import org.crosscut.ledger.store.Decimal;
  * Transfer = 255:u8                                        a row that only takes up an offset
  *          | 254:u8 Aliases                                such a row that an update may follow
  *          | 253:u8 Aliases                                the same, if it is an update itself
- *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] payer:Account payee:Account amount:Decimal
+ *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] [Change] payer:Account payee:Account amount:Decimal
  * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank,
- *            5 if it may book a pending row, 6 if it is of a change stream
+ *            5 if it may book a pending row, 6 if it is of a change stream, 7 if it has a Change
+ * Change   = kind:u8 Rank                                  its Operation's code, plus 4 if it is bare
  * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint] [Aliases]
  * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases,
  *            7 before the changeover
@@ -29,10 +34,12 @@ import org.crosscut.ledger.store.Decimal;
  *
  * <p>An account that the bank does not keep has four bytes of {@link Books#payerTag} for an id, and
  * a non-member's bank is 0. A plain row is never longer than its line of CSV, but for such a tag.
+ * Only entries of release 0.6 have the flags 5 and 6, a void row's aliases, or the aliases from
+ * {@link Alias#ANY_DAY} to {@link Alias#PENDING}.
  */
 final class Transfer {
   private static final int VOID = 255;
-  private static final int ALIASED_VOID = 254;
+
   private static final int VOID_UPDATE = 253;
 
   /** Added to an account's length if it is a number. No id is as long. */
@@ -43,6 +50,10 @@ final class Transfer {
   private static final int LEFT = 16;
   private static final int MAY_BOOK = 32;
   private static final int STREAMED = 64;
+  private static final int KEYED = 128;
+  private static final int BARE = 4;
+  private static final List<Operation> OPERATIONS =
+      List.of(Operation.STATE, Operation.INSERT, Operation.UPDATE, Operation.DELETE);
   private static final int VERSIONED = 1;
   private static final int CONVERTED = 2;
   private static final int COPIED = 4;
@@ -66,7 +77,7 @@ final class Transfer {
     /** Of a receipt from a non-member: by that bank's name, whichever account paid. */
     BY_BANK(2),
 
-    /** Of a feed's update: with the other sign. */
+    /** Of a change: with the other sign. */
     OTHER_SIGN(3),
 
     /** By its account at this bank, whoever is at the other end. See {@link Renames}. */
@@ -102,7 +113,7 @@ final class Transfer {
     /** No name. It says that a non-member's receipt is taken back only if this account paid it. */
     IMAGE(14),
 
-    /** Under a column that may mark debits: its source's name. See {@link DoubtedDeletes}. */
+    /** Under a column that may mark debits: its source's name. */
     SOURCE(15),
 
     /** Of an update: its {@link #ANY_DAY} with the other sign. */
@@ -112,7 +123,9 @@ final class Transfer {
     YIELDS(17),
 
     /** No name. It says that a delete with no version is of a row that had not counted. */
-    PENDING(18);
+    PENDING(18),
+    /** Of a change, whose own name is its row key: the name that it would have as a plain row. */
+    ID(19);
 
     private final int code;
 
@@ -173,6 +186,14 @@ final class Transfer {
    */
   boolean again;
 
+  /** Null unless it is a change. Its name is then its row key. */
+  @Nullable Rank rank;
+
+  Operation operation = Operation.STATE;
+
+  /** Whether it is a tombstone whose role, accounts and amount mean nothing. */
+  boolean isBare;
+
   byte[] bytes = new byte[0];
 
   /** Where each account's bank is, and its id then follows. */
@@ -180,8 +201,12 @@ final class Transfer {
 
   int payeeAt;
 
-  void writeVoid(ByteWriter out) {
-    writeAliases(out.writeByte(aliases == 0 ? VOID : corrects ? VOID_UPDATE : ALIASED_VOID));
+  Rank rank() {
+    return Objects.requireNonNull(rank);
+  }
+
+  static void writeVoid(ByteWriter out) {
+    out.writeByte(VOID);
   }
 
   /** Writes all that comes before the accounts. */
@@ -190,8 +215,7 @@ final class Transfer {
         role.code
             | (day == Bins.UNDATED ? 0 : DATED)
             | (named ? NAMED : 0)
-            | (mayBook ? MAY_BOOK : 0)
-            | (streamed ? STREAMED : 0)
+            | (rank == null ? 0 : KEYED)
             | (leftBank == NO_BANK ? 0 : LEFT));
     if (day != Bins.UNDATED) out.writeSignedVarLong(day);
     if (leftBank != NO_BANK) out.writeByte(leftBank);
@@ -210,6 +234,8 @@ final class Transfer {
     if ((marks & CONVERTED) != 0) out.writeInt(written);
     if ((marks & COPIED) != 0) out.writeVarInt(copy);
     writeAliases(out);
+    if (rank != null)
+      rank.write(out.writeByte(OPERATIONS.indexOf(operation) | (isBare ? BARE : 0)));
   }
 
   private void writeAliases(ByteWriter out) {
@@ -303,6 +329,7 @@ final class Transfer {
     written = (marks & CONVERTED) == 0 ? 0 : in.readInt();
     copy = (marks & COPIED) == 0 ? 1 : in.readVarInt();
     if ((marks & ALIASED) != 0) readAliases(in);
+    if ((flags & KEYED) != 0) readChange(in);
     payment = (marks & NO_PAYMENT) == 0;
     corrects = (marks & CORRECTS) != 0;
     beforeChangeover = (marks & BEFORE_CHANGEOVER) != 0;
@@ -312,6 +339,14 @@ final class Transfer {
     payeeAt = skipAccount(in);
     amount.read(in);
     return this;
+  }
+
+  /** All rows of a batch are changes, or none. */
+  private void readChange(ByteReader in) {
+    int kind = in.readByte();
+    operation = OPERATIONS.get(kind % BARE);
+    isBare = kind >= BARE;
+    rank = Rank.read(in);
   }
 
   private static int skipAccount(ByteReader in) {

@@ -140,6 +140,7 @@ final class Ways {
   /** Nothing is known of how feeds named their rows under an earlier release, so any way goes. */
   boolean goesOnAsBefore(String source, Way way) {
     return feeds.contains(source + " " + way.name())
+        || feeds.contains(source + " " + way.plain().name())
         || feeds.contains(source + " " + Way.EARLIER_RELEASE.name());
   }
 

@@ -9,14 +9,15 @@
  *
  * <p><b>In the log's apply thread.</b> {@link org.crosscut.ledger.Ledger} is the deterministic
  * state machine. A {@code Decision} says what each row of a batch does: by its key or offset,
- * {@code ById}, or {@code ByContent}. It looks in {@code SavedNames}, through {@code NameSlots},
- * and asks {@code Admission} about rows that it does not find. That goes by the horizon, and by the
- * {@code Ways} and {@code Sources} of the saved rows. A batch that is not guarded keeps the rules
- * of release 0.5, in {@code EarlyById} and {@code EarlyByContent}, which only old entries reach.
- * {@code Postings} then enters the result in the {@link org.crosscut.ledger.Books} and the {@code
- * Peers}. A {@code DryRun} stops short of that. The rest of {@code LedgerState} is the {@code
- * KeyTable} that makes retries harmless, the {@code Loads}, and the {@link
- * org.crosscut.ledger.Watermark} that tells this history from an older copy's.
+ * {@code ById}, {@code ByContent}, or for changes {@code ByRowKey}, by their {@code Rank}s and
+ * {@code PlainNames}. It looks in {@code SavedNames}, through {@code NameSlots}, and asks {@code
+ * Admission} about rows that it does not find. That goes by the horizon, and by the {@code Ways}
+ * and {@code Sources} of the saved rows. A batch that is not guarded keeps the rules of release
+ * 0.5, in {@code EarlyById} and {@code EarlyByContent}, which only old entries reach. {@code
+ * Postings} then enters the result in the {@link org.crosscut.ledger.Books} and the {@code Peers}.
+ * A {@code DryRun} stops short of that. The rest of {@code LedgerState} is the {@code KeyTable}
+ * that makes retries harmless, the {@code Loads}, and the {@link org.crosscut.ledger.Watermark}
+ * that tells this history from an older copy's.
  *
  * <p><b>Time.</b> Keys, names and transfers are erased by {@code Ages}, the time that entries'
  * {@link org.crosscut.ledger.Stamp}s prove to have passed, which each node's {@code Stamper}

@@ -136,17 +136,6 @@ class CountingByIdTest {
   }
 
   @Test
-  void aChangeStreamUpdatesAndDeletes() {
-    String columns = ",transaction_id,__op";
-    assertCounts(
-        "owned 2 repeated 1 corrected 1",
-        bank.post(
-            csv(columns, "a,x,a,y,5,T1,c", "a,x,a,z,1,T2,c", "a,x,a,y,5,T1,u", "a,x,a,z,2,T2,u")));
-    assertCounts("corrected 1", bank.post(csv(columns, "a,x,a,y,5,T1,d")));
-    assertEquals(Map.of("x>a:z", 2f), bank.graph());
-  }
-
-  @Test
   void aMirrorIsNamedApartAndNeverRefusesABatch() {
     bank.post(ids("b,p,a,q,3,2027-03-01,T1"));
     assertCounts(

@@ -21,14 +21,14 @@ class EarlyReceiptsTest extends OneBank {
   }
 
   private static String others(int from, int to) {
-    return changes(
+    return versions(
         IntStream.range(from, to)
-            .mapToObj("YY,p,a,other,0,@0,O%d,,insert"::formatted)
+            .mapToObj("YY,p,a,other,0,@0,O%d,,booked"::formatted)
             .toArray(String[]::new));
   }
 
   @ParameterizedTest
-  @CsvSource({"0, ',insert', true", "3000, ',update', false", "300, '2,insert', false"})
+  @CsvSource({"0, ',booked', true", "3000, ',booked', true", "300, '2,booked', false"})
   void aCorrectedPayerIsRefusedUntilTheOldRowIsDeleted(int others, String change, String correct)
       throws IOException {
     bank.post(ids("ZZ,wrong,a,q,3.0,@0,1"));
@@ -36,13 +36,15 @@ class EarlyReceiptsTest extends OneBank {
     bank.mayGuard = true;
     bank.post(others(others, 2 * others));
     if (others > 0) bank.restart();
-    String right = changes("ZZ,right,a,q,3,@0,1," + change);
+    String right = versions("ZZ,right,a,q,3,@0,1," + change);
     assertRefused("renamed", () -> bank.post(right, "Correct", correct));
     assertRefused(
         "renamed",
         () -> bank.intake.preview(right.getBytes(UTF_8), Replica.terms("Correct", correct), false));
     bank.post(
-        changes("ZZ,right,a,q,3,@0,1," + change, "ZZ,wrong,a,q,3,@0,1,,delete"),
+        versions(
+            "ZZ,right,a,q,3,@0,1," + change,
+            "ZZ,wrong,a,q,3,@0,1," + change.replace("booked", "cancelled")),
         "Correct",
         correct);
     assertEquals("q<3", bank.outsideTotals());
@@ -69,28 +71,18 @@ class EarlyReceiptsTest extends OneBank {
   }
 
   @Test
-  @KnownBug("below level 3 a bank does not number files with updates")
-  void aFileWithUpdatesFromBeforeTheGuardsKeepsLaterChanges() {
-    String monday = changes("a,x,b,y,5,@0,1,,update");
-    bank.postFile("monday", monday, "File-Updates", "true");
-    bank.mayGuard = true;
-    bank.post(changes("a,x,b,y,7,@0,1,,update"));
-    assertCounts("skipped 1", bank.postFile("monday", monday, "File-Updates", "true"));
-  }
-
-  @Test
   void otherReceiptsWithItsIdAreTaken() {
-    bank.post(changes("ZZ,p,a,q,3,@0,1,1,insert", "YY,r,a,q,3,@0,1,1,insert"));
+    bank.post(versions("ZZ,p,a,q,3,@0,1,1,booked", "YY,r,a,q,3,@0,1,1,booked"));
     bank.mayGuard = true;
     String rows =
-        changes(
-            "ZZ,p,a,q,3,@0,1,2,update",
-            "YY,r,a,q,3,@0,1,2,update",
-            "XX,s,a,q,3,@0,1,1,insert",
-            "WW,t,a,q,4,@1,1,,update",
-            "VV,u,a,y,3,@0,1,,update",
-            "UU,v,a,q,3,@2,1,,update");
+        versions(
+            "ZZ,p,a,q,3,@0,1,2,booked",
+            "YY,r,a,q,3,@0,1,2,booked",
+            "XX,s,a,q,3,@0,1,1,booked",
+            "WW,t,a,q,4,@1,1,2,booked",
+            "VV,u,a,y,3,@0,1,2,booked",
+            "UU,v,a,q,3,@2,1,2,booked");
     assertCounts("repeated 2 outside 4", bank.post(rows));
-    assertCounts("outside 1", bank.post(changes("TT,w,a,q,3,@0,1,,update"), "Unchecked", "add"));
+    assertCounts("outside 1", bank.post(versions("TT,w,a,q,3,@0,1,2,booked"), "Unchecked", "add"));
   }
 }

@@ -101,13 +101,13 @@ class GuardsTest extends OneBank {
 
   @Test
   void aCorrectionOfANonMembersAccountReplacesTheReceiptInAnyOrder() throws IOException {
-    bank.post(changes("ZZ,wrong,a,q,3,@0,1,1,insert", "ZZ,right,a,r,4,@0,2,2,insert"), OUTSIDERS);
+    bank.post(versions("ZZ,wrong,a,q,3,@0,1,1,booked", "ZZ,right,a,r,4,@0,2,2,booked"), OUTSIDERS);
     bank.restart();
     String others =
-        changes(
-            "ZZ,right,a,q,3,@0,1,2,insert",
-            "ZZ,wrong,a,r,4,@0,2,1,insert",
-            "YY,third,a,s,5,@0,1,3,insert");
+        versions(
+            "ZZ,right,a,q,3,@0,1,2,booked",
+            "ZZ,wrong,a,r,4,@0,2,1,booked",
+            "YY,third,a,s,5,@0,1,3,booked");
     assertCounts("corrected 1 skipped 1 outside 1", bank.post(others, OUTSIDERS));
     assertEquals("q<3 r<4 s<5", bank.outsideTotals());
   }
@@ -162,9 +162,9 @@ class GuardsTest extends OneBank {
 
   @Test
   void aZeroThatMayCorrectAPaymentOrItsRefundIsRefusedWithAdviceThatWorks() {
-    bank.post(changes("a,x,a,y,50,@0,T1,,insert", "a,x,a,y,-2,@0,T1,,insert"));
-    assertRefused("conflict", () -> bank.post(changes("a,x,a,y,-0.00,@0,T1,,update")));
-    bank.post(changes("a,x,a,y,-2,@0,T1,,delete"));
+    bank.post(versions("a,x,a,y,50,@0,T1,,booked", "a,x,a,y,-2,@0,T1,,booked"));
+    assertRefused("conflict", () -> bank.post(versions("a,x,a,y,-0.00,@0,T1,,booked"), CORRECT));
+    bank.post(versions("a,x,a,y,-2,@0,T1,,cancelled"), CORRECT);
     assertEquals(Map.of("x>a:y", 50f), bank.graph());
   }
 
@@ -181,10 +181,10 @@ class GuardsTest extends OneBank {
     int bin = old.books().bin(++bank.position, bank.ledger.stamp(), Bins.UNDATED);
     old.books().count(bin, 1, BigDecimal.ONE);
     old.unnamedRows(bin, 1);
-    assertCounts("owned 1", bank.post(changes("a,x,a,y,1,@0,T0,,insert")));
-    assertRefused("horizon", () -> bank.post(changes("a,x,a,y,1,@0,T1,,update")));
-    assertRefused("horizon", () -> bank.post(changes("a,x,a,y,1,,T1,,delete")));
-    assertCounts("owned 1", bank.post(changes("a,x,a,y,1,@1,T2,,update")));
+    assertCounts("owned 1", bank.post(versions("a,x,a,y,1,@0,T0,,booked")));
+    assertRefused("horizon", () -> bank.post(keyed("a,x,a,y,1,@0,T1,2,u"), BY_ID));
+    assertRefused("horizon", () -> bank.post(keyed("a,x,a,y,1,,T1,2,d"), BY_ID));
+    assertCounts("owned 1", bank.post(keyed("a,x,a,y,1,@1,T2,2,c"), BY_ID));
     bank.intake.declare("core", "{}");
     assertRefused("other_way", () -> bank.post(ids("a,x,a,y,1,@-1,T3"), "Source", "core"));
     bank.intake.declare("core", "{\"changeover\": \"" + DayCount.text(20_001) + "\"}");
@@ -194,28 +194,29 @@ class GuardsTest extends OneBank {
   @Test
   void aDeleteOnADayThatHasNoIdsIsRefused() {
     bank.postFile("f", dated("a,x,a,y,1,@0"));
-    String delete = changes("a,x,a,y,1,@0,T1,2,delete");
-    assertRefused("other_way", () -> bank.post(delete));
+    assertRefused("other_way", () -> bank.post(versions("a,x,a,y,1,@0,T1,2,cancelled")));
     bank.post(ids("a,x,a,y,1,@1,T2"));
-    assertRefused("horizon", () -> bank.post(delete));
-    assertCounts("skipped 1", bank.post(delete, "Unchecked", "skip"));
+    String delete = keyed("a,x,a,y,1,@0,T1,2,d");
+    assertRefused("horizon", () -> bank.post(delete, BY_ID));
+    assertCounts("skipped 1", bank.post(delete, "Unchecked", "skip", BY_ID[0], BY_ID[1]));
   }
 
   @Test
   void aRowFromBeforeTheChangeoverCorrectsAndNeverAdds() {
-    bank.post(changes("a,x,a,y,1,@0,T1,1,insert", "a,x,a,z,1,@0,T2,1,insert"));
+    bank.post(versions("a,x,a,y,1,@0,T1,1,booked", "a,x,a,z,1,@0,T2,1,booked"));
     bank.intake.declare("core", "{\"changeover\": \"" + DayCount.text(20_001) + "\"}");
     String rows =
-        changes("a,x,a,y,7,@0,T1,2,update", "a,x,a,z,9,@0,T2,1,insert", "a,x,a,y,5,@0,T3,2,update");
+        versions(
+            "a,x,a,y,7,@0,T1,2,booked", "a,x,a,z,9,@0,T2,1,booked", "a,x,a,y,5,@0,T3,2,booked");
     assertCounts("corrected 1 skipped 2", bank.post(rows, "Source", "core"));
     assertEquals(Map.of("x>a:y", 7f, "x>a:z", 1f), bank.graph());
   }
 
   @Test
   void anOldVersionIsNotNewOnceTheDayOfItsCorrectionIsForgotten() throws IOException {
-    String first = changes("a,x,a,y,5,@20,T1,1,insert");
+    String first = versions("a,x,a,y,5,@20,T1,1,booked");
     bank.post(first);
-    bank.post(changes("a,x,a,y,5,@0,T1,2,delete"));
+    bank.post(versions("a,x,a,y,5,@0,T1,2,cancelled"));
     bank.passDays(6, 3);
     bank.restart();
     assertEquals(0, bank.ledger.nameCount());
@@ -225,9 +226,9 @@ class GuardsTest extends OneBank {
 
   @Test
   void anOldVersionDoesNotBringAPaymentBackFromANonMember() {
-    String first = changes("a,x,b,y,5,@0,T1,1,insert");
+    String first = versions("a,x,b,y,5,@0,T1,1,booked");
     bank.post(first);
-    bank.post(changes("a,x,ZZ,y,5,@0,T1,2,insert"), OUTSIDERS);
+    bank.post(versions("a,x,ZZ,y,5,@0,T1,2,booked"), OUTSIDERS);
     bank.post(first);
     assertEquals("x>5", bank.outsideTotals());
   }
@@ -241,10 +242,9 @@ class GuardsTest extends OneBank {
   @Test
   void offsetsThatStartAgainHideNoNewIdButStillTrimWhatHasNoName() {
     String[] offsets = {"Load", "s 0 1"};
-    String first = changes("a,x,a,y,1,@0,T1,,insert", "a,x,a,y,2,@0,T1,,update");
-    bank.post(first, offsets);
-    bank.post(first, offsets);
-    String next = changes("a,x,a,y,4,@0,T2,,insert", "a,x,a,y,8,@0,T1,1,insert");
+    String first = versions("a,x,a,y,1,@0,T1,,booked", "a,x,a,y,2,@0,T1,,booked");
+    for (int time = 0; time < 2; time++) bank.post(first, "Load", "s 0 1", "Correct", "true");
+    String next = versions("a,x,a,y,4,@0,T2,,booked", "a,x,a,y,8,@0,T1,1,booked");
     assertRefused("conflict", () -> bank.post(next, offsets));
     assertCounts("repeated 1 corrected 1", bank.post(next, "Load", "s 0 1", "Unchecked", "skip"));
     assertCounts("owned 1 repeated 1", bank.post(next, "Load", "another 0 1"));
@@ -257,20 +257,20 @@ class GuardsTest extends OneBank {
   void aFileThatComesAgainLeavesLaterCorrectionsAlone() {
     String file = ids("a,x,a,y,1,@0,T1", "a,x,a,y,2,@0,T2");
     bank.postFile("f", file);
-    bank.post(changes("a,x,a,y,1,@0,T1,,delete", "a,x,a,y,4,@0,T2,,update"));
+    bank.post(versions("a,x,a,y,1,@0,T1,,cancelled", "a,x,a,y,4,@0,T2,,booked"), CORRECT);
     assertCounts("skipped 2", bank.postFile("f", file));
     assertRefused("conflict", () -> bank.postFile("another", file));
   }
 
   @Test
   void withIdsByAccountEachOfANonMembersCustomersHasItsOwn() {
-    String rows = changes("ZZ,p,a,q,1,@0,1,1,insert", "ZZ,r,a,q,2,@0,1,2,insert");
+    String rows = versions("ZZ,p,a,q,1,@0,1,1,booked", "ZZ,r,a,q,2,@0,1,2,booked");
     assertCounts("outside 2", bank.post(rows, "Outsiders", "true", "Profile", BY_ACCOUNT));
   }
 
   @Test
   void twoNonMembersMayShareAnAccountNumberAndAnId() {
-    String rows = changes("ZZ,p,a,q,1,@0,1,1,insert", "d,p,a,r,2,@0,1,2,insert");
+    String rows = versions("ZZ,p,a,q,1,@0,1,1,booked", "d,p,a,r,2,@0,1,2,booked");
     assertCounts("outside 2", bank.post(rows, OUTSIDERS));
     assertCounts("repeated 2", bank.post(rows, OUTSIDERS));
     bank.seat(WITH_D, Set.of());
@@ -294,11 +294,11 @@ class GuardsTest extends OneBank {
 
   @Test
   void aTimeDoesNotOutrankANumber() {
-    bank.post(changes("a,x,a,y,5,@0,T1,1,insert"));
-    bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert"));
-    assertCounts("corrected 1", bank.post(changes("a,x,a,y,6,@0,T1,2,insert")));
+    bank.post(versions("a,x,a,y,5,@0,T1,1,booked"));
+    bank.post(versions("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,booked"));
+    assertCounts("corrected 1", bank.post(versions("a,x,a,y,6,@0,T1,2,booked")));
     assertRefused(
-        "conflict", () -> bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert")));
+        "conflict", () -> bank.post(versions("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,booked")));
   }
 
   @Test

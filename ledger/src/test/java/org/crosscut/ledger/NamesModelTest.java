@@ -10,12 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,12 +23,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random repeats, corrections, versions and change events, in batches and an overlapping stream,
- * against a map of names. A second voter replays the log from checkpoints, and must answer alike.
+ * Random repeats, corrections and versions, in batches and an overlapping stream, against a map of
+ * names. A second voter replays the log from checkpoints, and must answer alike.
  */
 class NamesModelTest {
   private static final String HEADER =
-      Replica.HEADER.strip() + ",booking_date,transaction_id,version,status,op\n";
+      Replica.HEADER.strip() + ",booking_date,transaction_id,version,status\n";
   private static final int STEPS = 150;
   private static final int NONE = -1;
 
@@ -43,8 +41,7 @@ class NamesModelTest {
       int day,
       int id,
       int version,
-      boolean payment,
-      boolean update) {
+      boolean payment) {
 
     String name() {
       return name(amount < 0);
@@ -63,18 +60,7 @@ class NamesModelTest {
     }
 
     boolean corrects(Row known, boolean correct) {
-      return !isOlderThan(known) && (version > known.version || update || correct);
-    }
-
-    boolean mayRename(Row old, boolean followed) {
-      if (id != old.id || !old.weighs() || isOlderThan(old)) return false;
-      boolean mayBook = version == NONE && !followed;
-      if (fromBank.equals("a")) return !mayBook && old.name().equals(name(amount > 0));
-      boolean hasDay = day == old.day || day == NONE || old.day == NONE;
-      return old.fromBank.equals("a")
-          && (old.amount < 0) == (amount < 0)
-          && ((!mayBook && old.from == to) || (old.toBank.equals("a") && old.to == to))
-          && (followed ? old.amount == amount || hasDay : old.amount == amount && hasDay);
+      return !isOlderThan(known) && (version > known.version || correct);
     }
 
     String five() {
@@ -82,14 +68,13 @@ class NamesModelTest {
     }
 
     String csv() {
-      return "%s,%s,T%d,%s,%s,%s\n"
+      return "%s,%s,T%d,%s,%s\n"
           .formatted(
               five(),
               day == NONE ? "" : "2027-03-0" + (day + 1),
               id,
               version == NONE ? "" : version,
-              payment ? "booked" : "failed",
-              update ? "update" : "insert");
+              payment ? "booked" : "failed");
     }
 
     boolean says(Row other) {
@@ -100,56 +85,14 @@ class NamesModelTest {
     }
 
     Row with(int newDay, int newVersion) {
-      return new Row(fromBank, from, toBank, to, amount, newDay, id, newVersion, payment, update);
-    }
-  }
-
-  /**
-   * What a bank keeps.
-   *
-   * @param awaited by name, how many rows that were no payment an update may yet book
-   * @param followed the payments that came by an insert, or were no payment before
-   * @param traces of failed rows with no version, of failed refunds, and of the stream itself
-   */
-  private record Kept(
-      Map<String, Row> names,
-      Map<String, Integer> awaited,
-      Set<String> followed,
-      Set<String> traces) {
-    Kept copy() {
-      return new Kept(
-          new HashMap<>(names),
-          new HashMap<>(awaited),
-          new HashSet<>(followed),
-          new HashSet<>(traces));
-    }
-
-    boolean isUnheardOf(Row row) {
-      return !names.containsKey(row.name()) && awaited.getOrDefault(row.name(), 0) == 0;
-    }
-
-    boolean hasOldRow(Row update) {
-      return names.entrySet().stream()
-          .anyMatch(old -> update.mayRename(old.getValue(), followed.contains(old.getKey())));
-    }
-
-    /** Comes before the row takes that name. */
-    void follow(String name, Row row) {
-      if (!row.payment) {
-        followed.remove(name);
-        if (row.version == NONE)
-          awaited.merge(row.name(), 1, row.update ? Math::max : Integer::sum);
-      } else if (!names.containsKey(name) || !names.get(name).payment) {
-        if (!row.update || !row.weighs() || !isUnheardOf(row)) followed.add(name);
-        if (row.update) awaited.computeIfPresent(row.name(), (_, rows) -> Math.max(0, rows - 1));
-      }
+      return new Row(fromBank, from, toBank, to, amount, newDay, id, newVersion, payment);
     }
   }
 
   private final List<Row> sent = new ArrayList<>();
   private final List<Row> stream = new ArrayList<>();
   private final Set<Integer> offsets = new HashSet<>();
-  private Kept kept = new Kept(Map.of(), Map.of(), Set.of(), Set.of("stream"));
+  private Map<String, Row> kept = Map.of();
   private int refused;
 
   @ParameterizedTest
@@ -166,7 +109,7 @@ class NamesModelTest {
       bank.intake.note("the guards begin");
       follow.run();
       for (int step = 0; step < STEPS; step++) {
-        send(bank, random, follow);
+        send(bank, random);
         follow.run();
         bank.nowMillis += random.nextLong(Window.DAY_MILLIS / 8);
         if (random.nextInt(25) == 0) bank.restart();
@@ -175,10 +118,8 @@ class NamesModelTest {
       }
       follower.position = bank.position;
       assertEquals(edges(), follower.graph());
-      assertEquals(
-          kept.names.size() + kept.awaited.size() + kept.traces.size(), bank.ledger.nameCount());
-      clean.add(
-          kept.names.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
+      assertEquals(kept.size(), bank.ledger.nameCount());
+      clean.add(kept.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
       assertEquals(clean.dealings(), bank.dealings());
       Snapshot expected = clean.cut(-1, 0);
       Snapshot cut = bank.cut(-1, 0);
@@ -189,9 +130,9 @@ class NamesModelTest {
     }
   }
 
-  private void send(Replica bank, Random random, Runnable follow) {
+  private void send(Replica bank, Random random) {
     boolean streamed = random.nextInt(3) == 0;
-    boolean correct = random.nextInt(3) == 0;
+    boolean correct = random.nextBoolean();
     int count = random.nextInt(1, 12);
     int first = Math.max(0, stream.size() - random.nextInt(8));
     while (streamed && stream.size() < first + count) stream.add(draw(random));
@@ -203,24 +144,16 @@ class NamesModelTest {
     Map<String, String> headers = new HashMap<>(Map.of("Correct", "" + correct));
     if (streamed) headers.put("Load", "s " + first + " " + (first + count - 1));
     Terms terms = Terms.of(headers);
-    BitSet newUpdates = new BitSet();
-    Kept after = kept.copy();
+    Map<String, Row> after = new HashMap<>(kept);
     for (int at = 0; at < count; at++) {
       Row row = rows.get(at);
       if (streamed && offsets.contains(first + at)) continue;
-      if (row.update && row.weighs() && after.isUnheardOf(row)) newUpdates.set(at);
+
       if (!apply(row, correct, after)) {
         assertRefused(bank, csv, terms, Refusal.CONFLICT, at);
         refused++;
         return;
       }
-    }
-    OptionalInt renames =
-        newUpdates.stream().filter(at -> after.hasOldRow(rows.get(at))).findFirst();
-    if (renames.isPresent()) {
-      assertRefused(bank, csv, terms, Refusal.RENAMED, renames.getAsInt());
-      follow.run();
-      headers.put("Unchecked", "add");
     }
     Receipt preview = bank.intake.preview(csv, Terms.of(headers), false).receipt();
     Receipt receipt = bank.intake.submit("key " + bank.position, csv, Terms.of(headers));
@@ -243,8 +176,7 @@ class NamesModelTest {
   }
 
   /** The rules for one row. False if it refuses its batch. */
-  private static boolean apply(Row row, boolean correct, Kept kept) {
-    Map<String, Row> names = kept.names;
+  private static boolean apply(Row row, boolean correct, Map<String, Row> names) {
     String name = row.name();
     Row reversal = row.amount == 0 ? names.get(row.name(true)) : null;
     if (reversal != null && !names.containsKey(name)) {
@@ -254,17 +186,8 @@ class NamesModelTest {
       if (row.corrects(reversal, correct) && row.fromBank.equals("a")) return false;
     }
     Row known = names.get(name);
-    if (row.amount == 0 && (reversal == null || !reversal.payment) && known != null) {
-      boolean mayBeRefunds = kept.traces.contains("refund " + row.name(true));
-      if (mayBeRefunds
-          && known.weighs()
-          && row.corrects(known, correct)
-          && row.fromBank.equals("a")) return false;
-    }
-    if (!row.payment && row.version == NONE) kept.traces.add("failed " + row.name());
-    if (!row.payment && row.amount < 0) kept.traces.add("refund " + row.name());
     if (known == null) {
-      kept.follow(name, row);
+
       if (row.payment || row.version != NONE) names.put(name, row);
       return true;
     }
@@ -275,7 +198,7 @@ class NamesModelTest {
       names.put(name, known.with(dates ? row.day : known.day, highest));
     } else if (!row.isOlderThan(known)) {
       if (!corrects) return !row.fromBank.equals("a");
-      kept.follow(name, row);
+
       names.put(name, row.with(row.day == NONE ? known.day : row.day, highest));
     }
     return true;
@@ -301,14 +224,13 @@ class NamesModelTest {
             random.nextInt(NONE, 3),
             revises ? sent.get(earlier).id : sent.size(),
             random.nextBoolean() ? NONE : random.nextInt(4),
-            random.nextInt(6) > 0,
-            random.nextInt(4) > (revises ? 0 : 2)));
+            random.nextInt(6) > 0));
     return sent.getLast();
   }
 
   private Map<String, Float> edges() {
     Map<String, Float> edges = new TreeMap<>();
-    for (Row row : kept.names.values()) {
+    for (Row row : kept.values()) {
       if (row.payment
           && row.fromBank.equals("a")
           && !(row.toBank.equals("a") && row.from == row.to)) {

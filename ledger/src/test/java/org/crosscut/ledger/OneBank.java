@@ -14,6 +14,7 @@ abstract class OneBank {
   static final String[] OUTSIDERS = {"Outsiders", "true"};
   static final String[] CORRECT = {"Correct", "true"};
   static final String BY_ACCOUNT = "{\"id_scope\": [\"account\"]}";
+  static final String[] BY_ID = {"Profile", "{\"row_key\": \"transaction_id\"}"};
   static final List<String> WITH_D = List.of("a", "b", "c", "d");
 
   final Replica bank;
@@ -41,7 +42,11 @@ abstract class OneBank {
     return csv(",booking_date,transaction_id", rows);
   }
 
-  static String changes(String... rows) {
+  static String versions(String... rows) {
+    return csv(",booking_date,transaction_id,version,status", rows);
+  }
+
+  static String keyed(String... rows) {
     return csv(",booking_date,transaction_id,version,op", rows);
   }
 

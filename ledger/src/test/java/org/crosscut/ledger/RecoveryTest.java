@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.ledger.Recovery.Turn;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,18 +24,36 @@ class RecoveryTest extends OneBank {
           "1,pending,insert",
           "1,booked,update",
           "2,booked,update",
-          "1,pending,update",
+          "1,failed,update",
           "1,booked,delete");
 
   RecoveryTest(@TempDir Path folder) {
     super(folder);
   }
 
+  /** The column "sent" only says how: an update or a delete goes under Correct. */
+  private static String[] headersOf(String csv, String... headers) {
+    boolean corrects = csv.contains(",update") || csv.contains(",delete");
+    return Stream.concat(Stream.of(headers), Stream.of("Correct", "" + corrects))
+        .toArray(String[]::new);
+  }
+
+  private static byte[] plain(String csv) {
+    return csv.replace("booked,delete", "cancelled,delete")
+        .replaceAll(",(sent|insert|update|delete)", "")
+        .getBytes(UTF_8);
+  }
+
+  private static String changes(String... rows) {
+    return csv(",booking_date,transaction_id,version,status,sent", rows)
+        .replaceAll(",(insert|update|delete)", ",booked,$1");
+  }
+
   private Receipt send(Turn turn, String csv, String... headers) {
     return bank.intake.submit(
         "key " + bank.position,
-        csv.getBytes(UTF_8),
-        Replica.terms(headers).during(new Recovery(turn, true)));
+        plain(csv),
+        Replica.terms(headersOf(csv, headers)).during(new Recovery(turn, true)));
   }
 
   private static String change(String op, int id, int amount) {
@@ -98,7 +117,7 @@ class RecoveryTest extends OneBank {
     if (byOffsets) {
       send(turn, csv, "Load", "s%d %d %2$d".formatted(id, at));
     } else {
-      sendUnder(id + " " + at, turn, csv.getBytes(UTF_8));
+      sendUnder(id + " " + at, turn, csv);
     }
   }
 
@@ -117,21 +136,23 @@ class RecoveryTest extends OneBank {
     sendUnder(id + " " + at, turn, batch(id, kinds.get(at)));
   }
 
-  private void sendUnder(String key, Turn turn, byte[] csv) {
-    Terms terms = Terms.NONE.during(new Recovery(turn, false));
+  private void sendUnder(String key, Turn turn, String text) {
+    byte[] csv = plain(text);
+    Terms terms = Replica.terms(headersOf(text)).during(new Recovery(turn, false));
     if (bank.intake.submit(key, csv, terms).replayed() && turn == Turn.IN_ORDER)
       bank.intake.putBack(key, csv, terms);
   }
 
-  private static byte[] batch(int id, String kind) {
-    return csv(",status,op,transaction_id", "a,x,a,y," + kind + ",T" + id).getBytes(UTF_8);
+  private static String batch(int id, String kind) {
+    return csv(",status,sent,transaction_id", "a,x,a,y," + kind + ",T" + id);
   }
 
   private int amount(int id) {
     return IntStream.of(1, 2)
         .filter(amount ->
             bank.intake
-                    .preview(batch(id, amount + ",booked,update"), Terms.NONE, false)
+                    .preview(
+                        plain(batch(id, amount + ",booked,update")), Replica.terms(CORRECT), false)
                     .receipt()
                     .repeated()
                 > 0)
@@ -185,8 +206,8 @@ class RecoveryTest extends OneBank {
   }
 
   private void load(Turn turn, String file, String csv, String... headers) {
-    Terms terms = bank.ofFile(file, headers).during(new Recovery(turn, false));
-    bank.intake.submit("key " + bank.position, csv.getBytes(UTF_8), terms);
+    Terms terms = bank.ofFile(file, headersOf(csv, headers)).during(new Recovery(turn, false));
+    bank.intake.submit("key " + bank.position, plain(csv), terms);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
@@ -74,6 +75,7 @@ public final class BankNode {
       new DeskRoutes(servedClusterings, role.desk(), decisions).add(api);
       new WatchRoutes(voter, ledger, role.desk(), decisions, flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
+      intake.takeChangesOnce(() -> voter.level().allows(Levels.FOURTH));
 
       intake.beforeRefusing(() -> catchUp(voter));
       intake.beforeOutsiders(role::requireCertainMembers);

@@ -7,7 +7,15 @@ import org.crosscut.ledger.Refusal;
 final class Advice {
   private Advice() {}
 
+  /** The bank's own words say what is in doubt about a change, or about its stream's id. */
+  static String ofChange(Refusal refusal, String bank) {
+    return refusal.cause().equals(Refusal.OTHER_WAY)
+        ? otherWay(refusal, bank)
+        : bank + " refused it: " + refusal.inOptions() + ".";
+  }
+
   static String of(Refusal refusal, String bank) {
+    if (refusal.way().equals(Refusal.OF_CHANGES)) return ofChange(refusal, bank);
     return switch (refusal.cause()) {
       case Refusal.CONFLICT ->
           ("%s has saved this id with other accounts, or another amount, day or status. If this row"
@@ -55,7 +63,10 @@ final class Advice {
       case "dated_rows" -> "came in a file with booking dates and no ids";
       case "undated_rows" -> "came in a file with no booking dates or ids";
       case "earlier_release" -> "an earlier release saved";
-      default -> "came with " + way.replace("_by_", " by ").replace("_", " and ");
+      default ->
+          way.contains(" ")
+              ? "came as changes"
+              : "came with " + way.replace("_by_", " by ").replace("_", " and ");
     };
   }
 

@@ -36,7 +36,7 @@ final class CheckedFile implements AutoCloseable {
   private final Set<Integer> days = new HashSet<>();
   private final long[] rowsWithBank;
   private final long[] onJoining;
-  private final long[] events;
+
   private final long[] withoutBanks;
   private final boolean[] paidByOthers;
   private InputFile.@Nullable Summary summary;
@@ -50,9 +50,7 @@ final class CheckedFile implements AutoCloseable {
    * @param rows how many of each {@link Kind}
    * @param digest of all, in any order
    * @param ownedDigest of the owned ones
-   * @param lastingDigest of all, of their standing and of their events, as if every bank were a
-   *     member
-   * @param events their share of that digest
+   * @param lastingDigest of all and of their standing, as if every bank were a member
    * @param withoutBanks see {@link Settlement.Line#withoutBanks}
    * @param days their booking days
    */
@@ -62,7 +60,6 @@ final class CheckedFile implements AutoCloseable {
       long digest,
       long ownedDigest,
       long lastingDigest,
-      long events,
       long withoutBanks,
       Set<Integer> days) {
     long allRows() {
@@ -96,7 +93,7 @@ final class CheckedFile implements AutoCloseable {
     }
     rowsWithBank = new long[banks.size()];
     onJoining = new long[banks.size()];
-    events = new long[banks.size()];
+
     withoutBanks = new long[banks.size()];
     paidByOthers = new boolean[banks.size()];
   }
@@ -126,7 +123,7 @@ final class CheckedFile implements AutoCloseable {
 
   /** The file as it reads beside what its banks have saved, which is mostly itself. */
   CheckedFile beside(SavedRows saved) {
-    settlement.checkOrphans(saved);
+
     if (alone || !settlement.dependsOnSavedRows()) return this;
     CheckedFile file = new CheckedFile(input, banks, false, saved, _ -> {});
     try {
@@ -142,6 +139,8 @@ final class CheckedFile implements AutoCloseable {
   private void add(Settlement.Line row) {
     int payer = row.fromBank;
     int payee = row.toBank;
+    if (hasChanges()) tellOtherBanks(row);
+    if (payer == Transfer.OUTSIDER && payee == Transfer.OUTSIDER) return;
     Kind kind = payer == Transfer.OUTSIDER || payee == Transfer.OUTSIDER ? Kind.OUTSIDE : null;
     kind = row.trace ? Kind.TRACE : row.payment ? kind : Kind.NO_PAYMENT;
     if (input.owns(payer)) {
@@ -152,21 +151,35 @@ final class CheckedFile implements AutoCloseable {
       paidByOthers[payee] |= payer != Transfer.OUTSIDER;
     }
     rows++;
-    digestOfRows += row.digest + row.onJoining + row.event;
+    digestOfRows += row.digest + row.onJoining;
+  }
+
+  /** A change may take its row from any bank that the file goes to. */
+  private void tellOtherBanks(Settlement.Line row) {
+    boolean isTold = row.fromBank != Transfer.OUTSIDER || row.toBank != Transfer.OUTSIDER;
+    for (int bank = 0; bank < spools.length; bank++) {
+      if (bank == row.fromBank || bank == row.toBank || bank != input.holder().orElse(bank))
+        continue;
+      spools[bank].addBare(row, isTold);
+      isTold = true;
+    }
   }
 
   private void spool(int bank, Settlement.Line row, Kind kind) {
     spools[bank].add(row, kind, bank != row.fromBank && input.owns(row.fromBank));
     rowsWithBank[bank]++;
     onJoining[bank] += row.onJoining;
-    events[bank] += row.event;
+
     withoutBanks[bank] += row.withoutBanks;
   }
 
   private void seal() {
     List.of(spools).forEach(Spool::seal);
     List<Integer> concerned =
-        IntStream.range(0, spools.length).filter(bank -> rowsWithBank[bank] > 0).boxed().toList();
+        IntStream.range(0, spools.length)
+            .filter(bank -> spools[bank].batches() > 0)
+            .boxed()
+            .toList();
     contents.addAll(Tasks.map(concerned, this::contentOf));
     contents.forEach(content -> days.addAll(content.days));
   }
@@ -191,8 +204,7 @@ final class CheckedFile implements AutoCloseable {
         Arrays.stream(counts).boxed().toList(),
         digest,
         ownedDigest,
-        digest + unpaid + onJoining[bank] + events[bank],
-        events[bank],
+        digest + unpaid + onJoining[bank],
         withoutBanks[bank],
         booked);
   }
@@ -262,8 +274,8 @@ final class CheckedFile implements AutoCloseable {
     return settlement.hasIds();
   }
 
-  boolean hasOperations() {
-    return settlement.hasOperations();
+  boolean hasChanges() {
+    return settlement.hasChanges();
   }
 
   boolean hasVersions() {

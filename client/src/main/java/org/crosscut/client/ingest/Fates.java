@@ -80,7 +80,10 @@ final class Fates {
     if (preview == null) {
       if (receipts.skipped() == sent.lines().size()) return (_, _) -> Fate.LEFT_OUT;
       return (row, kind) ->
-          kind == Kind.NO_PAYMENT || kind == Kind.TRACE || sent.sequels().get(row)
+          kind == Kind.NO_PAYMENT
+                  || kind == Kind.ELSEWHERE
+                  || kind == Kind.TRACE
+                  || sent.sequels().get(row)
               ? Fate.LEFT_OUT
               : Fate.NEW;
     }

@@ -350,7 +350,9 @@ public final class Ingest implements AutoCloseable {
         done.added(),
         Math.max(
             0,
-            shares.stream().mapToLong(share -> share.outcome.skipped()).sum() - rows(Kind.TRACE)),
+            shares.stream().mapToLong(share -> share.outcome.skipped()).sum()
+                - rows(Kind.TRACE)
+                - rows(Kind.ELSEWHERE)),
         files.stream().allMatch(CheckedFile::hasIds),
         fates.toString());
   }

@@ -10,7 +10,6 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.SavedRows;
 import org.crosscut.ledger.FileLoad;
 import org.crosscut.ledger.Holdings;
-import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Preview;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
@@ -36,19 +35,6 @@ final class Inquiry {
       @Override
       public @Nullable Preview preview(int bank, byte[] csv) {
         return Inquiry.this.preview(file, bank, csv);
-      }
-
-      @Override
-      public boolean hasHadChanges() {
-        return asked.values().stream()
-            .flatMap(holdings -> holdings.loads().stream())
-            .anyMatch(load -> LoadNote.mayBeOfChanges(load.note()));
-      }
-
-      @Override
-      public boolean lastHadChanges(int bank) {
-        List<Load> loads = holdings(bank).loads();
-        return !loads.isEmpty() && LoadNote.isOfChanges(loads.getLast().note());
       }
 
       @Override

@@ -16,8 +16,8 @@ import org.crosscut.client.Failure;
  * What a bank remembers of a file's first run, so that a later run knows the file and chooses as
  * that one did. As text it is {@code load/WHOLE/PART/MEMBERS/SOURCE/NAME/EXTENT/WORD/AGAIN/PATH}.
  * {@code EXTENT} is three fields. {@code AGAIN} is {@code *} for all the file's days, or runs of
- * days as {@code GAP+LENGTH}. The path is for people. It is followed by {@code ?WITHOUT_BANKS}, and
- * then by {@code ?op} if the rows have operations.
+ * days as {@code GAP+LENGTH}. The path is for people. It is followed by {@code ?WITHOUT_BANKS},
+ * after which release 0.6 may have written {@code ?op}.
  *
  * @param whole a digest of the file's rows for all banks, in any order
  * @param part and of those for this bank, whichever other banks are members
@@ -46,8 +46,6 @@ record LoadNote(
   private static final Pattern RUN = Pattern.compile("(-?\\d{1,10})\\+(\\d{1,10})");
   private static final int MAX_PATH_CHARS = 200;
   private static final int MAX_AGAIN_CHARS = 2000;
-
-  private static final String OF_CHANGES = "?op";
 
   /** What the first run took the rows for that equalled saved ones. */
   enum Word {
@@ -111,21 +109,8 @@ record LoadNote(
     return found;
   }
 
-  /** Whether an earlier release wrote it, which recorded nothing of operations or events. */
-  static boolean isEarly(String text) {
-    return (text.startsWith("load/") || text.startsWith("file/")) && !text.contains("?");
-  }
-
-  static boolean isOfChanges(String text) {
-    return text.endsWith(OF_CHANGES);
-  }
-
-  static boolean mayBeOfChanges(String text) {
-    return isOfChanges(text) || isEarly(text);
-  }
-
   /** {@code days} are all that the file has. */
-  String encode(Path file, Set<Integer> days, boolean hasOperations) {
+  String encode(Path file, Set<Integer> days) {
     String runs = again.equals(days) ? "*" : runs();
     if (runs.length() > MAX_AGAIN_CHARS) {
       throw new Failure(
@@ -146,9 +131,7 @@ record LoadNote(
             extent.digest,
             word,
             runs,
-            URLEncoder.encode(end, UTF_8).replace("%2F", "/")
-                + "?%x".formatted(withoutBanks)
-                + (hasOperations ? OF_CHANGES : ""));
+            URLEncoder.encode(end, UTF_8).replace("%2F", "/") + "?%x".formatted(withoutBanks));
   }
 
   private String runs() {

@@ -36,12 +36,7 @@ final class Past {
   private record Earlier(
       Share share, Load load, LoadNote note, boolean isFormer, boolean hasSameIds) {
     boolean hasSameRows() {
-      return hasSameIds
-          || isDigest(note.part(), share.content.lastingDigest(), share.content.events());
-    }
-
-    boolean isDigest(long noted, long digest, long events) {
-      return noted == digest || (LoadNote.isEarly(load.note()) && noted == digest - events);
+      return hasSameIds || note.part() == share.content.lastingDigest();
     }
   }
 
@@ -150,8 +145,8 @@ final class Past {
 
   /** A bank that has joined or left since has changed which banks the file goes to. */
   private boolean isWholeFile(Earlier one) {
-    long events = file.contents().stream().mapToLong(CheckedFile.Content::events).sum();
-    return one.isDigest(one.note.whole(), whole, events)
+
+    return one.note.whole() == whole
         || (one.note.members() != members
             && (one.hasSameIds || one.note.extent().mayBe(file.extent()))
             && all.stream()

@@ -97,7 +97,7 @@ final class Share {
     Map<String, String> all = new HashMap<>();
     all.put("Source", order.source());
     all.put("Literal-Ids", "true");
-    Profile naming = input.profile().naming();
+    Profile naming = input.naming();
     if (!naming.equals(Profile.NONE)) {
       all.put("Profile", URLEncoder.encode(naming.toJson(), UTF_8));
     }
@@ -123,9 +123,8 @@ final class Share {
     mirrorsAgain = new IntOpenHashSet(ofMirrors);
     // Without this header, a bank knows a batch by its key alone, and keeps no name for its rows.
     if (file.isCompared()) {
-      String text = note.encode(file.input.path(), file.days(), file.hasOperations());
+      String text = note.encode(file.input.path(), file.days());
       headers.put("File", new FileLoad(id, holdings.basis(), text).toString());
-      if (file.notes().anyCorrects()) headers.put("File-Updates", "true");
     }
   }
 
@@ -204,7 +203,7 @@ final class Share {
 
   /**
    * The first line that the bank leaves out because it was corrected after this file's earlier
-   * load. In a load that the bank has never seen, such a row is a conflict, or else an update.
+   * load. In a load that the bank has never seen, such a row is a conflict.
    */
   OptionalInt firstCorrectedSince() {
     Map<String, String> asFirstLoad = new HashMap<>(headers);
@@ -272,12 +271,9 @@ final class Share {
    * @param run takes the receipts of all attempts
    */
   boolean save(boolean record, Tally run, IntConsumer onSaved) {
-    // A higher version, or the place of an update, is recorded even where it changes nothing else.
+    // A higher version or sequence is recorded even where it changes nothing else.
     boolean all =
-        !daysAgain.isEmpty()
-            || !mirrorsAgain.isEmpty()
-            || file.hasVersions()
-            || file.notes().anyCorrects();
+        !daysAgain.isEmpty() || !mirrorsAgain.isEmpty() || file.hasVersions() || file.hasChanges();
     Consumer<Receipt> count =
         receipt -> {
           outcome.add(receipt);
@@ -398,7 +394,13 @@ final class Share {
       return refused;
     }
     String place = file.input.at(batch.lineInFile(refusal.line()));
-    return new Failure(place + ": " + Advice.of(refusal, bankName()), refused);
+    return new Failure(
+        place
+            + ": "
+            + (file.hasChanges()
+                ? Advice.ofChange(refusal, bankName())
+                : Advice.of(refusal, bankName())),
+        refused);
   }
 
   String bankName() {

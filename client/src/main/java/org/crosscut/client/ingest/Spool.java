@@ -43,6 +43,8 @@ final class Spool {
     MIRROR,
     OUTSIDE,
     NO_PAYMENT,
+    /** A change's tombstone for a further bank, which is at neither end of its row. */
+    ELSEWHERE,
     /** See {@link Settlement.Line#trace}. It is sent even if its line is left out. */
     TRACE
   }
@@ -105,7 +107,16 @@ final class Spool {
    * @param isCopy whether the row is in its payer's spool too
    */
   void add(Settlement.Line row, Kind kind, boolean isCopy) {
-    int bytes = HEAD_BYTES + row.to - row.from;
+    add(row, row.text, row.from, row.to, kind, isCopy);
+  }
+
+  /** The same for a change, as a tombstone with only its key. */
+  void addBare(Settlement.Line row, boolean isCopy) {
+    add(row, row.bare, 0, row.bare.length, isCopy ? Kind.ELSEWHERE : Kind.NO_PAYMENT, isCopy);
+  }
+
+  private void add(Settlement.Line row, byte[] text, int from, int to, Kind kind, boolean isCopy) {
+    int bytes = HEAD_BYTES + to - from;
     // A trace without its payment would keep that from ever being saved.
     if (filling.position() + bytes > BATCH_BYTES && (kind != Kind.TRACE || row.line != lastLine)) {
       flush();
@@ -116,13 +127,13 @@ final class Spool {
       filling = ByteBuffer.allocate(wanted).put(filling.flip());
     }
     filling
-        .putInt(row.to - row.from)
+        .putInt(to - from)
         .putInt(row.line)
         .putInt(row.day)
         .put((byte) kind.ordinal())
         .put((byte) (isCopy ? 1 : 0))
         .putLong(row.digest)
-        .put(row.text, row.from, row.to - row.from);
+        .put(text, from, to - from);
     fillingRows++;
     lastLine = row.line;
   }
@@ -206,7 +217,8 @@ final class Spool {
     Notes notes = file.notes();
     Cursor row = rows(index, notes);
     var csv = new FastByteArrayOutputStream(row.bytes.limit() + FIRST_BYTES);
-    String further = !file.isCompared() ? "" : file.hasIds() ? ",op" : ",copy,again";
+    String further =
+        file.hasChanges() ? ",inserted" : !file.isCompared() || file.hasIds() ? "" : ",copy,again";
     write(file.header() + further + "\n", csv);
     IntArrayList lines = new IntArrayList();
     BitSet sequels = new BitSet();
@@ -234,10 +246,12 @@ final class Spool {
   }
 
   private static String furtherFields(Cursor row, CheckedFile file, Again again) {
-    if (file.hasIds()) {
-      return row.notes.corrects(row.line) ? ",update\n" : ",insert\n";
+    if (file.hasChanges()) {
+      // With only its key, a delete cannot lead to the plain row that its insert would have met.
+      boolean isBare = row.kind == Kind.NO_PAYMENT && row.bytes.get(row.bytes.position()) == ',';
+      return row.notes.wasInserted(row.line) && !isBare ? ",true\n" : ",\n";
     }
-    if (!file.isCompared()) {
+    if (file.hasIds() || !file.isCompared()) {
       return "\n";
     }
     int before = row.notes.equalBefore(row.line);

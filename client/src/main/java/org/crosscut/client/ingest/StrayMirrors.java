@@ -28,6 +28,7 @@ final class StrayMirrors {
   static void withdraw(byte[] corrections, Map<String, String> headers, String name, Bank bank) {
     byte[] csv = asWithdrawals(corrections, name);
     Map<String, String> all = new HashMap<>(headers);
+    all.put("Correct", "true");
     while (true) {
       all.put("File", new FileLoad("stray-mirrors", bank.holdings().basis(), "-").toString());
       try {
@@ -63,7 +64,7 @@ final class StrayMirrors {
       case "amount" -> value.startsWith("-") ? "-1" : "1";
       case "written_amount" -> "";
       case "status" -> "void";
-      case "op" -> "update";
+
       default -> value;
     };
   }

@@ -59,7 +59,8 @@ final class Verdict {
    * @throws Failure if the run could do nothing but undo them, and the user must say whether to
    */
   Optional<String> judgeCorrections() {
-    if (!file.hasIds() || !past.isRepeat() || file.input.corrects()) return Optional.empty();
+    if (!file.hasIds() || file.hasChanges() || !past.isRepeat() || file.input.corrects())
+      return Optional.empty();
     for (Share share : shares) {
       var line = share.firstCorrectedSince();
       if (line.isEmpty()) continue;

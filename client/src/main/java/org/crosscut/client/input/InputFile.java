@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +24,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.ledger.rows.BankNames;
+import org.crosscut.ledger.rows.ChangeColumns;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Misread;
@@ -48,6 +50,7 @@ public final class InputFile {
   private final int holder;
   private final boolean isMessage;
   private @Nullable Survey survey;
+  private @Nullable Profile naming;
 
   /**
    * What a file held.
@@ -130,6 +133,16 @@ public final class InputFile {
 
   public Profile profile() {
     return options.profile();
+  }
+
+  /** Only what a bank still needs of its profile, once its rows are in the form that banks take. */
+  public synchronized Profile naming() {
+    if (naming == null) {
+      ChangeColumns changes = profile().rowKey().isEmpty() ? null : layout().changes();
+      boolean byId = changes != null && changes.keyName().equals(ChangeColumns.BY_ID);
+      naming = profile().naming(byId ? Set.of(ChangeColumns.BY_ID) : profile().rowKey());
+    }
+    return naming;
   }
 
   /** Whether a row replaces one with its id that says something else. */
@@ -340,11 +353,6 @@ public final class InputFile {
   /** For a message: the file, and the line in it unless that is 0. */
   public String at(long line) {
     return line == 0 ? path.toString() : path + ": " + place(line);
-  }
-
-  /** Whether the place of one row shows that it was written before another. */
-  boolean isEarlier(int line, int other) {
-    return parts == null ? line < other : parts.isEarlier(line, other);
   }
 
   String place(long line) {

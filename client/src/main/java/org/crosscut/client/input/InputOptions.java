@@ -50,6 +50,8 @@ public record InputOptions(
         && profile.decimal() != DecimalMark.COMMA
         && profile.changeover() == null
         && profile.idScope().isEmpty()
+        && profile.rowKey().isEmpty()
+        && profile.sequence() == null
         && (profile.minus() == null || profile.minus() == Minus.REVERSAL)
         && profile.credits() != Credits.SIGNED
         && profile.credits() != Credits.NEGATIVE

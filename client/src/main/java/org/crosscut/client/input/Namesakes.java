@@ -7,8 +7,7 @@ import org.crosscut.ledger.rows.Succession;
 
 /**
  * Leaves one row standing for each name in a file, by the rule that a bank applies to a name that
- * it knows. The order of a load's batches then does not matter, and a change feed that is loaded
- * again changes nothing.
+ * it knows. The order of a load's batches then does not matter.
  */
 final class Namesakes implements AutoCloseable {
   /** A record is the name's two halves, and then these. */
@@ -27,7 +26,7 @@ final class Namesakes implements AutoCloseable {
   private static final int NAME_WIDTH = WIDTH + 3;
 
   private static final long PAYMENT = 1L << 32;
-  private static final long CORRECTS = 1L << 33;
+
   private static final long MIRROR = 1L << 34;
 
   /** A standing row that took back a payment of this file, and so is no mere forerunner. */
@@ -59,7 +58,6 @@ final class Namesakes implements AutoCloseable {
     record.add(
         line
             | (facts.payment() ? PAYMENT | WAS_PAID : 0)
-            | (facts.corrects() ? CORRECTS : 0)
             | (facts.credit() ? CREDIT : DEBIT)
             | (mirror ? MIRROR : 0));
   }
@@ -71,7 +69,7 @@ final class Namesakes implements AutoCloseable {
       LongArrayList standing = new LongArrayList();
       pile.forEach((row, at) -> {
         if (notes.isLeftOut((int) row[at + LINE_AND_FLAGS])) return;
-        if (notes.corrects((int) row[at + LINE_AND_FLAGS])) row[at + LINE_AND_FLAGS] |= CORRECTS;
+
         int known = NAME_WIDTH * names.of(row[at], row[at + 1]);
         if (known == standing.size()) {
           standing.addElements(known, row, at, WIDTH);
@@ -95,9 +93,7 @@ final class Namesakes implements AutoCloseable {
   private static void note(long[] standing, int known, Notes notes) {
     long flags = standing[known + LINE_AND_FLAGS];
     int line = (int) flags;
-    if ((flags & CORRECTS) != 0) {
-      notes.setCorrects(line);
-    }
+
     if ((flags & DEBIT) != 0 && (flags & CREDIT) != 0) {
       notes.setBothLegs(line);
     }
@@ -122,11 +118,11 @@ final class Namesakes implements AutoCloseable {
                     && (knownDay == Facts.UNDATED || day == Facts.UNDATED || knownDay == day)));
     // A bank keeps nothing of a row that is no payment, unless it has a version.
     boolean forerunner = (was & WAS_PAID) == 0 && knownVersion == Facts.NO_VERSION;
-    boolean corrects = correct || (is & CORRECTS) != 0;
-    Succession verdict = Succession.of(same, knownVersion, version, forerunner || corrects);
+
+    Succession verdict = Succession.of(same, knownVersion, version, forerunner || correct);
     boolean wins =
         verdict == Succession.CORRECTS
-            || (same && (version > knownVersion || (corrects && version == Facts.NO_VERSION)));
+            || (same && (version > knownVersion || (correct && version == Facts.NO_VERSION)));
     if (verdict == Succession.CONFLICTS && (is & MIRROR) == 0) {
       firstConflict.accumulateAndGet(is << 32 | (int) was, Math::min);
     }
@@ -141,7 +137,7 @@ final class Namesakes implements AutoCloseable {
       System.arraycopy(row, at, standing, known, WIDTH);
     }
     if (wins || same) {
-      standing[known + LINE_AND_FLAGS] |= (was | is) & (CORRECTS | WAS_PAID);
+      standing[known + LINE_AND_FLAGS] |= (was | is) & WAS_PAID;
     }
     standing[known + LINE_AND_FLAGS] |= (was | is) & (DEBIT | CREDIT);
     if (wins && forerunner) {

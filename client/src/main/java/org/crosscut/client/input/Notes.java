@@ -4,7 +4,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.crosscut.client.Scratch;
 import org.crosscut.ledger.rows.Facts;
-import org.crosscut.ledger.rows.Meaning;
 
 /**
  * What the rest of its file shows about each row, by its line. Threads may write the notes of
@@ -16,7 +15,7 @@ public final class Notes {
   /** These bits number its {@link Reason}, from 1. */
   private static final int LEFT_OUT = 7;
 
-  private static final int CORRECTS = 8;
+  private static final int INSERTED = 8;
   private static final int LONE_MINUS = 16;
   private static final int BOTH_LEGS = 32;
   private static final int INHERITS = 64;
@@ -27,7 +26,7 @@ public final class Notes {
   enum Reason {
     REPEAT("repeats of another row's id"),
     REPLACED("replaced by another row with their id"),
-    OLD_IMAGE(Meaning.LeftOut.OLD_IMAGE.toString()),
+    SUPERSEDED("changes that are not the last of their row"),
     RIVAL_MIRROR("mirrors whose id an earlier one has"),
     OTHER_LEG("credits whose debit is there too"),
     REPORTED("payments that count by another message");
@@ -41,8 +40,6 @@ public final class Notes {
 
   /** For each line, its flags and a number. In a file with versions, one for each line follows. */
   private final MemorySegment notes;
-
-  private boolean anyCorrects;
 
   private final long lines;
   private volatile boolean leavesOut;
@@ -61,13 +58,9 @@ public final class Notes {
     return (get(line) & LEFT_OUT) != 0;
   }
 
-  /** Whether it, or a row that it stands for, is an update or a delete. */
-  public boolean corrects(int line) {
-    return (get(line) & CORRECTS) != 0;
-  }
-
-  public boolean anyCorrects() {
-    return anyCorrects;
+  /** Of a change: whether the file has its row's insert. */
+  public boolean wasInserted(int line) {
+    return (get(line) & INSERTED) != 0;
   }
 
   /** Whether it has a minus that nobody has explained, and no payment in the file to reverse. */
@@ -124,9 +117,8 @@ public final class Notes {
     return REASONS[(int) (get(line) & LEFT_OUT) - 1];
   }
 
-  void setCorrects(int line) {
-    add(line, CORRECTS);
-    anyCorrects = true;
+  void setInserted(int line) {
+    add(line, INSERTED);
   }
 
   void setLoneMinus(int line) {

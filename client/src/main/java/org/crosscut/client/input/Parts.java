@@ -44,13 +44,6 @@ final class Parts {
                   + "|~$|(\\(\\d+\\)| copy( \\d+)?)(\\.|$)")
           .asPredicate();
 
-  /** A partition by time or by batch, or a file that is named by its time. */
-  private static final Predicate<String> TIMED =
-      Pattern.compile(
-              "(?i)(\\w*(year|month|week|day|hour|minute|date|time(stamp)?|batch(_?id)?|seq)|(\\w+_)?(d[st]|ts|hr))"
-                  + "=(\\d+|\\d{4}-.*)|(\\D*[-_])?20\\d\\d-?[01]\\d-?[0-3]\\d.*")
-          .asMatchPredicate();
-
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   record Part(Path file, SequencedMap<String, String> partition) {
@@ -215,18 +208,6 @@ final class Parts {
 
   void begins(Part part, long linesBefore) {
     byLinesBefore.put(linesBefore, part.file());
-  }
-
-  /** Whether the names of two lines' parts say that the first was written before the second. */
-  boolean isEarlier(long line, long other) {
-    Path first = byLinesBefore.lowerEntry(line).getValue();
-    Path second = byLinesBefore.lowerEntry(other).getValue();
-    for (int at = 0; at < Math.min(first.getNameCount(), second.getNameCount()); at++) {
-      String one = first.getName(at).toString();
-      String two = second.getName(at).toString();
-      if (!one.equals(two)) return line < other && TIMED.test(one) && TIMED.test(two);
-    }
-    return line < other;
   }
 
   /** The part and the place in it, of a line that has been read. */

@@ -41,10 +41,6 @@ record Posting(
         transfer.of("1"), outsider, "1", "", facts.as(id, day, 0, false), line, null);
   }
 
-  Posting between(Transfer others) {
-    return new Posting(others, outsider, written, foreign, facts, line, reference);
-  }
-
   Posting negated() {
     return new Posting(
         transfer.of(negated(transfer.amount())),

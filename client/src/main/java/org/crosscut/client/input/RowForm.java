@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.ChangeColumns;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
-import org.crosscut.ledger.rows.FeedOrder;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.NameParts;
+import org.crosscut.ledger.rows.Operation;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.Credits;
 import org.crosscut.ledger.rows.Profile.Scope;
@@ -20,13 +22,12 @@ final class RowForm {
   /** What was written last. */
   final RowText text = new RowText();
 
-  final boolean hasOperations;
+  final boolean hasChanges;
   private final InputFile file;
   private final Profile profile;
   private final Layout layout;
   private final boolean hasTraces;
-  private final boolean hasImages;
-  private final boolean isNet;
+
   private int lastDay = Facts.UNDATED;
   private String lastDate = "";
 
@@ -38,17 +39,20 @@ final class RowForm {
     this.layout = layout;
     this.hasTraces = hasTraces;
     profile = file.profile();
-    hasOperations = layout.fieldsOf(Column.OPERATION).findAny().isPresent();
-    hasImages = hasIds() && hasOperations && profile.outsiders();
-    isNet = new FeedOrder(layout).by() == FeedOrder.By.NET;
+    hasChanges = layout.changes() != null;
   }
 
   boolean hasIds() {
     return layout.has(Column.TRANSACTION_ID);
   }
 
+  /** Whether its rows have ids or row keys. */
+  boolean isNamed() {
+    return hasIds() || hasChanges;
+  }
+
   boolean hasVersions() {
-    return hasIds() && (layout.has(Column.VERSION) || hasTraces);
+    return isNamed() && (layout.has(Column.VERSION) || hasTraces);
   }
 
   boolean hasDates() {
@@ -63,11 +67,13 @@ final class RowForm {
   String header() {
     List<String> names = new ArrayList<>(List.of(PlainLines.HEADER));
     names.add(file.hasRates() ? "written_amount" : "");
-    names.add(hasIds() ? "transaction_id,status" : "");
+    names.add(hasIds() ? "transaction_id" : "");
+    names.add(isNamed() ? "status" : "");
     names.add(numbersEntries() ? "payees_entry" : "");
-    names.add(hasImages ? "image" : "");
+
     names.add(hasDates() ? "booking_date" : "");
     names.add(hasVersions() ? "version" : "");
+    names.add(hasChanges ? ChangeColumns.OF_FILES + ",op" : "");
     names.removeIf(String::isEmpty);
     return String.join(",", names);
   }
@@ -93,6 +99,18 @@ final class RowForm {
         .length;
   }
 
+  long[] keyOf(Change change) {
+    return text.clear().add(change.key()).digest(0);
+  }
+
+  /** The change as a bank gets it that is at neither end of its row, but may have had it before. */
+  byte[] asTombstone(Posting row) {
+    Facts facts = row.facts();
+    Facts bare =
+        new Facts("", Facts.UNDATED, facts.version(), false, false, false, false, facts.change());
+    return textOf(new Posting(Transfer.NONE, "", "0", "", bare, row.line(), null)).getBytes(UTF_8);
+  }
+
   /** Each bank keeps its own names for what non-members pay it. A file has only one source. */
   long[] nameOf(Posting row) {
     Transfer transfer = row.transfer();
@@ -114,17 +132,6 @@ final class RowForm {
         || !file.owns(row.transfer().fromBank());
   }
 
-  /**
-   * A bank would follow it to the receipt that its update or its overwrite has put in its place.
-   */
-  private boolean isImage(Posting row) {
-    Change change = row.facts().change();
-    boolean isOverwritten =
-        isNet && change == Change.DELETE && row.facts().version() == Facts.NO_VERSION;
-    return row.transfer().fromBank() == Transfer.OUTSIDER
-        && (change == Change.OLD_IMAGE || isOverwritten);
-  }
-
   private String bankName(int bank, String outsider) {
     return bank == Transfer.OUTSIDER ? outsider : file.banks().get(bank);
   }
@@ -136,14 +143,15 @@ final class RowForm {
       text.add(written);
     }
     if (hasIds()) {
-      text.add(facts.id()).add(facts.payment() ? "booked" : "void");
+      text.add(facts.id());
+    }
+    if (isNamed()) {
+      text.add(facts.payment() ? "booked" : "void");
     }
     if (numbersEntries()) {
       text.add(isPayeesEntry(row) ? "true" : "");
     }
-    if (hasImages) {
-      text.add(isImage(row) ? "true" : "");
-    }
+
     if (hasDates()) {
       if (facts.day() != lastDay) {
         lastDay = facts.day();
@@ -154,5 +162,15 @@ final class RowForm {
     if (hasVersions()) {
       text.add(facts.version() == Facts.NO_VERSION ? "" : Long.toString(facts.version()));
     }
+    Change change = facts.change();
+    if (change != null) {
+      text.add(change.key())
+          .add(String.valueOf(change.sequence()))
+          .add(wordFor(change.operation()));
+    }
+  }
+
+  private static String wordFor(Operation operation) {
+    return operation == Operation.STATE ? "upsert" : operation.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.BankNames;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -57,6 +58,7 @@ final class RowReader {
   private final ZeroIds zeros;
   private final Map<String, BigDecimal> rates = new HashMap<>();
   private final Map<String, Sum> skipped = new TreeMap<>();
+  private final Map<String, Long> tombstones = new TreeMap<>();
   private final Map<String, Long> outsiders = new HashMap<>();
   private final Map<Unread, BigDecimal> unread = new HashMap<>();
   private final Currencies currencies = new Currencies();
@@ -146,8 +148,9 @@ final class RowReader {
 
   /** Null if the row is blank or to be skipped. */
   @Nullable Posting read(TableRow row) {
-    Posting posting = postingOf(row);
-    if (posting == null) addUnread(row);
+    Change change = row.isBlank() ? null : meaning.changeOf(row);
+    Posting posting = change == null ? postingOf(row, null) : postingOfChange(row, change);
+    if (posting == null && !row.isBlank()) addUnread(row);
     return posting;
   }
 
@@ -165,12 +168,31 @@ final class RowReader {
     }
   }
 
-  private @Nullable Posting postingOf(TableRow row) {
+  /** A change whose row is left out still ends the row that its key had. */
+  private @Nullable Posting postingOfChange(TableRow row, Change change) {
+    if (change.isIgnored()) return skipped(Meaning.LeftOut.OLD_IMAGE.toString());
+    Posting whole = change.isTombstone() ? wholeTombstone(row, change) : postingOf(row, change);
+    return whole != null
+        ? whole
+        : new Posting(
+            Transfer.NONE, "", "0", "", meaning.bare(row, change), (int) row.line(), null);
+  }
+
+  /** A tombstone needs only its key. If it has more, that may lead to a plain row. */
+  private @Nullable Posting wholeTombstone(TableRow row, Change tombstone) {
+    try {
+      return meaning.isWhole(row) ? postingOf(row, tombstone) : null;
+    } catch (BadInput | Misread _) {
+      return null;
+    }
+  }
+
+  private @Nullable Posting postingOf(TableRow row, @Nullable Change change) {
     Entry entry = table.entry();
     if (!entry.leftOutAs.isEmpty()) {
       return skipped(entry.leftOutAs);
     }
-    meaning.requireWholeIfChange(row);
+
     String fromBank = meaning.bank(row, Column.FROM_BANK);
     String toBank = meaning.bank(row, Column.TO_BANK);
     String fromAccount = field(row, Column.FROM_ACCOUNT);
@@ -214,11 +236,14 @@ final class RowReader {
     refuseIfGrouped(payer, amount, written);
     refuseIfGrouped(payee, amount, written);
     int sign = signOf(written);
-    Facts facts = meaning.read(row, sign, pays(from, fromBank), pays(to, toBank));
+    Facts facts = meaning.read(row, change, sign, pays(from, fromBank), pays(to, toBank));
     if (facts == null) {
       return skipped(meaning.leftOut().toString());
     }
-    if (facts.day() == Facts.UNDATED && facts.id().isEmpty() && layout.has(Column.BOOKING_DATE)) {
+    if (change == null
+        && facts.day() == Facts.UNDATED
+        && facts.id().isEmpty()
+        && layout.has(Column.BOOKING_DATE)) {
       return lacksDate();
     }
     String value = convert(written, row);
@@ -298,6 +323,8 @@ final class RowReader {
     meaning.finish(currencies);
     String currency = rates.isEmpty() ? currencies.one() : unitOfRates();
     List<String> remarks = new ArrayList<>(table.remarks());
+    tombstones.forEach((why, rows) ->
+        remarks.add("%,d of its changes leave no payment (%s).".formatted(rows, why)));
     outsiders.remove(BankNames.OUTSIDER);
     if (!outsiders.isEmpty()) remarks.add(listOutsiders());
     unread.forEach((kind, amount) -> {
@@ -371,6 +398,11 @@ final class RowReader {
   }
 
   private @Nullable Posting skipped(String why) {
+    // A change that is left out goes on as a tombstone.
+    if (layout.changes() != null && !why.equals(Meaning.LeftOut.OLD_IMAGE.toString())) {
+      tombstones.merge(why, 1L, Long::sum);
+      return null;
+    }
     reason = why;
     skipped.merge(why, new Sum(1, BigDecimal.ZERO), Sum::plus);
     return null;

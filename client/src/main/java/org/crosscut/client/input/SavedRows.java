@@ -11,12 +11,6 @@ public interface SavedRows {
    */
   @Nullable Preview preview(int bank, byte[] csv);
 
-  /** Whether a bank that has been asked may lately have had a file with a column of operations. */
-  boolean hasHadChanges();
-
-  /** Whether that bank's latest file surely had one. */
-  boolean lastHadChanges(int bank);
-
   /** Whether the user has said that rows in doubt are further transfers. */
   boolean doubtsAreNew();
 

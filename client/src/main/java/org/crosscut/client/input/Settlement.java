@@ -53,8 +53,8 @@ public final class Settlement implements AutoCloseable {
     /** What the digest would gain if the row's non-member joined; 0 if it has none, or an id. */
     public long onJoining;
 
-    /** Of an update or a delete: what tells it from another change with the same effect; or 0. */
-    public long event;
+    /** Of a change: the same as a tombstone with only its key, or nothing. */
+    public byte[] bare = new byte[0];
 
     /** Of a row with an id: a digest of all but its banks, whose names a join may change; or 0. */
     public long withoutBanks;
@@ -66,7 +66,7 @@ public final class Settlement implements AutoCloseable {
   private final @Nullable Consumer<Line> lines;
   private final Scratch scratch = new Scratch();
   private final Namesakes namesakes;
-  private final Changes changes;
+  private final Latest latest;
   private final Piles equalRows = new Piles(3);
   private final Reversals reversals = new Reversals();
   private final Legs legs = new Legs();
@@ -107,7 +107,7 @@ public final class Settlement implements AutoCloseable {
     text = form.text;
     banks = saved == null ? null : new Lookup(saved, file, form);
     namesakes = new Namesakes(file.corrects());
-    changes = new Changes(file, layout);
+    latest = new Latest(file.corrects());
     compared = lines != null && !(alone && !hasIds() && !file.hasRates());
     mayHaveLegs =
         profile.minus() == Minus.DEBIT
@@ -116,8 +116,9 @@ public final class Settlement implements AutoCloseable {
                 && profile.credits() != Credits.REVERSALS);
   }
 
+  /** Or row keys. */
   public boolean hasIds() {
-    return form.hasIds();
+    return form.isNamed();
   }
 
   /** If not, banks are to take the rows as they come, and {@link Line}s may have no digest. */
@@ -125,19 +126,12 @@ public final class Settlement implements AutoCloseable {
     return compared;
   }
 
-  public boolean hasOperations() {
-    return form.hasOperations;
+  public boolean hasChanges() {
+    return form.hasChanges;
   }
 
   public boolean hasVersions() {
     return form.hasVersions();
-  }
-
-  /** After the reading: refuses the {@link Orphans} and {@link Zeros} that stay in doubt. */
-  public void checkOrphans(SavedRows saved) {
-    Lookup banks = new Lookup(saved, file, form);
-    changes.orphans.check(banks);
-    changes.zeros.check(banks);
   }
 
   /** Ask after the reading whether it must be read again, once its banks can be asked. */
@@ -261,7 +255,9 @@ public final class Settlement implements AutoCloseable {
     Facts facts = row.facts();
     lastLine = row.line();
     worth.add(row, hasIds() || mayHaveLegs);
-    long[] name = hasIds() ? form.nameOf(row) : null;
+    Change change = facts.change();
+    long[] name = change != null ? form.keyOf(change) : hasIds() ? form.nameOf(row) : null;
+    if (change != null && lines != null) shown.bare = form.asTombstone(row);
     int ends = form.addEnds(transfer, "");
     addSign(row);
     String written = RowForm.writtenOf(row);
@@ -270,19 +266,18 @@ public final class Settlement implements AutoCloseable {
     if (mayHaveLegs && facts.payment() && weighs(row)) {
       legs.add(digest, facts.credit(), row.line());
     }
-    if (name != null) {
+    if (name != null && change != null) {
+      latest.add(name, digest[0], row);
+    } else if (name != null) {
       boolean mirror = !transfer.isOutside() && !file.owns(transfer.fromBank());
       namesakes.add(name, text.digest(0)[0], facts, row.line(), mirror);
-      if (facts.change() != Change.NONE || facts.version() != Facts.NO_VERSION || file.corrects()) {
-        changes.add(row, name[0], digest[0]);
-      }
     } else if (compared) {
       addEqual(digest, row.line());
     }
     if (lines != null) {
       shown.onJoining = 0;
-      shown.event = facts.corrects() ? eventOf(facts) : 0;
-      shown.withoutBanks = name == null ? 0 : withoutBanks(row) + shown.event;
+
+      shown.withoutBanks = name == null ? 0 : withoutBanks(row);
       if (transfer.isOutside()) {
         ends = form.addEnds(transfer, row.outsider());
         text.add(written.isEmpty() ? row.written() : written);
@@ -296,13 +291,6 @@ public final class Settlement implements AutoCloseable {
       lines.accept(
           show(transfer.fromBank(), transfer.toBank(), text.bytes, 0, text.length - 1, both));
     }
-  }
-
-  private long eventOf(Facts facts) {
-    boolean deletes = facts.change() == Change.DELETE;
-    if (facts.position() == null && facts.unpaid() == 0 && !deletes) return 0;
-    cells.clear().add(facts.id()).add(String.valueOf(facts.position())).add(deletes ? "d" : "");
-    return cells.digest(facts.unpaid())[0];
   }
 
   private long withoutBanks(Posting row) {
@@ -322,7 +310,7 @@ public final class Settlement implements AutoCloseable {
     }
     if (lines == null) return;
     shown.trace = true;
-    shown.event = 0;
+
     shown.withoutBanks = 0;
     for (Posting trace : traces) {
       byte[] bytes = form.textOf(trace).getBytes(UTF_8);
@@ -379,8 +367,8 @@ public final class Settlement implements AutoCloseable {
     rowsOfNonMembers = read.skipped().getOrDefault(RowReader.NO_MEMBER, 0L);
     notes = new Notes(lastLine, hasVersions(), scratch);
     reported.stream().forEach(line -> notes.leaveOut(line, Notes.Reason.REPORTED));
-    changes.settle(notes);
     refuse(namesakes.settle(notes));
+    refuseChanges(latest.settle(notes));
     settleLegs();
     reversals.settle(notes);
     if (reversals.firstLine(false) > 0) {
@@ -390,6 +378,12 @@ public final class Settlement implements AutoCloseable {
     Map<String, Sum> skipped = worth.leftOut(read, notes);
     int lone = reversals.firstLine(true);
     List<String> remarks = new ArrayList<>(read.remarks());
+    if (latest.ties.sum() > 0) {
+      remarks.add(
+          ("%,d of its deletes yield to a row with their sequence, as an overwrite's should. If they"
+                  + " are true deletes, name a sequence that they raise: --columns version=NAME.")
+              .formatted(latest.ties.sum()));
+    }
     if (!skipped.isEmpty()) remarks.addFirst(worth.describe(read, Sum.of(skipped.values())));
     return new Summary(
         read.rows(), skipped, read.currency(), lone == 0 ? null : file.loneMinus(lone), remarks);
@@ -402,6 +396,17 @@ public final class Settlement implements AutoCloseable {
                   + " row corrects an earlier one, add --correct, or name the column that orders them"
                   + " with --columns version=NAME. If ids are used again, add --id-scope day or"
                   + " --id-scope account. If they are no ids, add --columns transaction_id=.")
+              .formatted(file.at(conflict.line()), file.place(conflict.earlierLine())));
+    }
+  }
+
+  private void refuseChanges(Namesakes.Conflict conflict) {
+    if (conflict.line() > 0) {
+      throw new Failure(
+          ("%s: it has the row key of %s and says something else, but no sequence puts them in order."
+                  + " If they are two rows, name the table's own key with --row-key. Otherwise name the"
+                  + " column that orders them with --columns version=NAME, or add --correct if the"
+                  + " later line is the newer.")
               .formatted(file.at(conflict.line()), file.place(conflict.earlierLine())));
     }
   }
@@ -441,7 +446,7 @@ public final class Settlement implements AutoCloseable {
   @Override
   public void close() {
     namesakes.close();
-    changes.close();
+    latest.close();
     worth.close();
     equalRows.close();
     reversals.close();

@@ -14,6 +14,9 @@ public record Transfer(
   /** A bank that is no member. */
   public static final int OUTSIDER = -1;
 
+  /** That of a tombstone which has only its key. */
+  static final Transfer NONE = new Transfer(OUTSIDER, "", OUTSIDER, "", "0");
+
   /** Whether it is only one account's payment with a non-member, and so makes no edge. */
   public boolean isOutside() {
     return fromBank == OUTSIDER || toBank == OUTSIDER;
@@ -22,13 +25,5 @@ public record Transfer(
   /** Another amount between the same accounts. */
   Transfer of(String other) {
     return new Transfer(fromBank, fromAccount, toBank, toAccount, other);
-  }
-
-  Transfer turned() {
-    return new Transfer(toBank, toAccount, fromBank, fromAccount, amount);
-  }
-
-  Transfer from(int bank) {
-    return new Transfer(bank, fromAccount, toBank, toAccount, amount);
   }
 }

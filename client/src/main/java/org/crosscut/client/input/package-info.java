@@ -11,7 +11,8 @@
  * org.crosscut.client.input.PlainLines} is a short cut for files that need none of this.
  *
  * <p>A {@link org.crosscut.client.input.Settlement} finds what a file's rows say of each other:
- * {@code Namesakes} for ids, {@code Reversals} for minus signs, and {@code Legs} for credits. Each
- * groups digests in {@code Piles} on disk, and writes {@link org.crosscut.client.input.Notes}.
+ * {@code Namesakes} for ids, {@code Latest} for row keys, {@code Reversals} for minus signs, and
+ * {@code Legs} for credits. Each groups digests in {@code Piles} on disk, and writes {@link
+ * org.crosscut.client.input.Notes}.
  */
 package org.crosscut.client.input;

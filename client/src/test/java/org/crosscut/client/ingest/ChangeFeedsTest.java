@@ -1,454 +1,183 @@
 package org.crosscut.client.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import org.crosscut.client.input.InputOptions;
-import org.crosscut.client.input.PlainLines;
-import org.crosscut.ledger.BadBatch;
-import org.crosscut.ledger.Refused;
-import org.crosscut.ledger.rows.Profile;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Change streams as their databases write them. */
 class ChangeFeedsTest extends Loading {
-  private static final String OP = WITH_IDS + ",op";
-  private static final String DELTA = WITH_IDS + ",_change_type,_commit_version";
-  private static final String SNOWFLAKE = "METADATA$ACTION,METADATA$ISUPDATE";
+  private static final String KEY = "--row-key transaction_id";
+  private static final String SNOWFLAKE =
+      ",BOOKING_DATE,TRANSACTION_ID,STATUS,METADATA$ACTION,METADATA$ISUPDATE,METADATA$ROW_ID";
 
-  private static String row(int amount, String id, String rest) {
-    return "a,x,b,y,%d,2027-03-01,%s,%s".formatted(amount, id, rest);
-  }
-
-  private void post(String columns, String... rows) {
-    String csv = PlainLines.HEADER + columns + "\n" + String.join("\n", rows);
-    banks.post(0, String.valueOf(csv.hashCode()), csv);
+  private static String row(int amount, String rest) {
+    return "a,x,b,y,%d,2027-03-01,%s".formatted(amount, rest);
   }
 
   @Test
-  void whatACommitLeavesStandingBeatsItsDeleteInEitherOrder() {
-    List<List<String>> feeds =
-        List.of(
-            List.of(DELTA, "insert,1", "delete,2", "insert,2"),
-            List.of(
-                WITH_IDS + ",METADATA$ACTION,METADATA$ISUPDATE",
-                "INSERT,false",
-                "DELETE,true",
-                "INSERT,true"),
-            List.of(WITH_IDS + ",METADATA$ACTION", "INSERT", "DELETE", "INSERT"));
-    int ids = 0;
-    for (List<String> feed : feeds) {
-      for (int way = 0; way < 4; way++) {
-        String id = "T" + ++ids;
-        load(file(feed.get(0), row(10, id, feed.get(1))));
-        String[] rows = {row(10, id, feed.get(2)), row(11, id, feed.get(3))};
-        Collections.rotate(Arrays.asList(rows), way);
-        if (way < 2) {
-          load(file(feed.get(0), rows));
-        } else {
-          post(feed.get(0), rows);
-        }
-        assertSaved(ids, String.valueOf(11 * ids));
-      }
-    }
-  }
-
-  @Test
-  void aRowStartsAnewAfterItsDeleteOrWithASnapshot() {
-    load(file(OP, row(1, "T1", "c")));
-    Path changes =
-        file(OP, row(1, "T1", "d"), row(2, "T1", "c"), row(3, "T2", "c"), row(4, "T2", "r"));
-    load(changes);
-    load(changes);
-    assertSaved(2, "6");
-    assertRefused(file(OP, row(5, "T3", "c"), row(6, "T3", "c")), "", "has the id of line 2");
-  }
-
-  @Test
-  @KnownBug("a bank keeps no positions, so this is also the first insert that comes again")
-  void alsoInALaterFile() {
-    load(file(OP + ",__lsn", row(5, "T", "c,1")));
-    load(file(OP + ",__lsn", row(5, "T", "d,2")));
-    assertDoesNotThrow(() -> load(file(OP + ",__lsn", row(7, "T", "c,3"))));
-  }
-
-  @Test
-  void aRowMayBeRenamedAndRenamedBackAfterAnUpdateThatKeptItsVersion() {
-    String columns = OP + ",version";
-    load(file(columns, row(5, "T", "insert,1")));
-    load(
+  void debeziumsFlattenedEventsWithDeletesThatHaveOnlyTheirKey() {
+    String columns = WITH_IDS + ",id,version,__op,__table,__source_lsn,__source_ts_ms,__deleted";
+    Path first =
         file(
             columns,
-            row(5, "T", "-U,1"),
-            row(5, "T", "+U,1"),
-            row(5, "T", "-U,1"),
-            row(-5, "T", "+U,2"),
-            row(-5, "T", "-U,2"),
-            row(5, "T", "+U,3")));
-    assertSaved(1, "5");
+            row(10, "T1,1,0,r,payments,24023100,1803895200000,false"),
+            row(20, "T2,2,0,c,payments,24023128,1803895200010,false"),
+            row(-5, "T2,3,0,c,payments,24023200,1803895200010,false"));
+    Path second =
+        file(
+            columns,
+            ",,,,0,,,1,0,d,payments,24023400,1803895200020,true",
+            row(25, "T2,2,1,u,payments,24023300,1803895200020,false"));
+    assertRefused(second, "", "--row-key");
+    for (Path each : List.of(second, first, second)) load(each, "--row-key id");
+    assertSaved(2, "20");
   }
 
   @Test
-  void changesWhoseOrderIsUnknownAreRefused() throws IOException {
-    String[] rows = {row(1, "T", "update_postimage"), row(2, "T", "delete")};
-    assertRefused(file(WITH_IDS + ",_change_type", rows), "", "which change came last");
-    Path newestFirst =
-        file(OP + ",updated_at", row(3, "T", "u,2027-03-03"), row(2, "T", "u,2027-03-02"));
-    assertRefused(newestFirst, "", "version=updated_at");
-    Path parts = Files.createDirectory(folder.resolve("parts"));
-    Files.move(file(OP, row(9, "T", "u")), parts.resolve("data_9.csv"));
-    Files.move(file(OP, row(10, "T", "u")), parts.resolve("data_10.csv"));
-    follow(parts, "--columns version=");
-    assertSaved(1, "10");
-    for (int day : new int[] {8, 11}) {
-      Path partition = Files.createDirectories(folder.resolve("days/day=" + day));
-      Files.move(file(OP, row(day, "T", "u")), partition.resolve("part-0.csv"));
-    }
-    load(folder.resolve("days"));
-    assertSaved(1, "11");
+  void deltasChangeDataFeedWithAnOverwriteInTwoFiles() {
+    String columns = WITH_IDS + ",_change_type,_commit_version,_commit_timestamp";
+    String time = ",2027-03-01T10:00:00.000+0000";
+    Path inserts = file(columns, row(1, "T1,insert,4" + time), row(7, "T2,insert,1" + time));
+    Path rest =
+        file(
+            columns,
+            row(9, "T1,delete,4" + time),
+            row(9, "T1,insert,1" + time),
+            "b,y,a,x,30,2027-03-02,T2,update_postimage,2" + time,
+            row(7, "T2,update_preimage,2" + time));
+    follow(inserts, KEY);
+    load(rest, KEY);
+    assertSaved(2, "31");
+    assertEquals(1, banks.totals(1).getFirst().mirroredRows());
   }
 
   @Test
-  void aDeleteWithOnlyItsKeyIsNeverLeftOut() {
-    load(file(OP, row(1, "T", "c")));
-    assertRefused(file(OP, ",,,,,,T,d"), "--skip incomplete", "REPLICA IDENTITY");
-    Map<String, String> skipping =
-        Map.of("Profile", URLEncoder.encode("{\"skip\":[\"incomplete\"]}", UTF_8));
-    assertThrows(
-        BadBatch.class,
-        () -> banks.post(0, "k", PlainLines.HEADER + OP + "\n,,,,,,T,d\n", skipping));
+  void aSnowflakeStreamsExportsAreNumbered() {
+    String key = "--row-key METADATA$ROW_ID";
+    Path monday =
+        file(
+            SNOWFLAKE,
+            row(5, "T1,booked,INSERT,False,7f3a"),
+            row(5, "T1,pending,INSERT,False,90bc"),
+            row(7, "T2,pending,INSERT,False,c1d2"),
+            row(100, "T3,booked,INSERT,False,e4f5"));
+    Path tuesday =
+        file(
+            SNOWFLAKE,
+            row(5, "T1,pending,DELETE,False,90bc"),
+            row(8, "T2,booked,INSERT,True,c1d2"),
+            row(7, "T2,pending,DELETE,True,c1d2"),
+            row(100, "T3,booked,INSERT,False,0a0a"));
+    Path wednesday = file(SNOWFLAKE, row(100, "T3,booked,DELETE,False,e4f5"));
+    assertRefused(monday, "", "--row-key 'METADATA$ROW_ID'");
+    assertRefused(monday, key, "--sequence");
+    load(wednesday, key + " --sequence 3");
+    load(monday, key + " --sequence 1");
+    load(tuesday, key + " --sequence 2");
+    assertEquals(0, load(monday, key + " --sequence 1").added());
+    assertSaved(3, "113");
+  }
+
+  @Test
+  void sqlServersChangesOfOneTransactionGoByTheirOwnPositions() {
+    load(
+        file(
+            WITH_IDS + ",__$start_lsn,__$seqval,__$operation",
+            row(1, "T1,0x0000002A000001F00005,0x0000002A000001F00003,1"),
+            row(1, "T1,0x0000002A000001F00005,0x0000002A000001F00002,2"),
+            row(3, "T2,0x0000002A000001F00005,0x0000002A000001F00004,4"),
+            row(2, "T2,0x0000002A000001F00005,0x0000002A000001F00004,3")),
+        KEY);
+    assertSaved(1, "3");
+  }
+
+  @Test
+  void aFileOfDeletesNeedsOnlyItsKeysWhichMayHaveSeveralParts() throws IOException {
+    String key = "--profile {'row_key':['branch','no']}";
+    load(file(",branch,no,version", "a,x,b,y,1,1,12,1", "a,x,b,y,2,11,2,1"), key);
+    Path deletes =
+        Files.writeString(folder.resolve("gone.csv"), "no,branch,version,op\n2,11,2,d\n");
+    load(deletes, key);
+    assertSaved(1);
+  }
+
+  @Test
+  void aPlainSnapshotMayComeFirstAndOneWithASequenceAtAnyTime() {
+    Path snapshot = file(WITH_IDS, row(1, "T1"), row(2, "T2"), row(4, "T3"));
+    load(snapshot);
+    load(file(WITH_IDS + ",op,__lsn", ",,,,,,T2,d,8", row(40, "T3,u,9")), KEY);
+    assertSaved(2, "41");
+    assertRefused(snapshot, "--correct", "sequence 0");
+    load(snapshot, KEY + " --sequence 0");
+    assertSaved(2, "41");
+    assertEquals(2, banks.totals(1).getFirst().mirroredRows());
+  }
+
+  @Test
+  void twoLastRowsOfOneKeyAreRefused() {
+    Path twins = file(WITH_IDS + ",op,version", row(1, "T,c,1"), row(2, "T,c,1"));
+    assertRefused(twins, KEY, "line 3", "line 2", "--row-key");
+    load(twins, KEY + " --correct");
+    assertSaved(1, "2");
+    assertRefused(file(WITH_IDS + ",op,version", row(3, "T,u,1")), KEY, "--correct");
+  }
+
+  @Test
+  void aColumnThatMayHoldOperationsIsAskedAbout() {
+    Path debits = file(WITH_IDS + ",op", row(1, "T1,D"));
+    assertRefused(
+        file(WITH_IDS + ",operation,version", row(1, "T1,D,1")), KEY, "does not plainly say");
+    assertRefused(file(WITH_IDS + ",op,version", row(1, "T1,C,1")), KEY, "does not plainly say");
+    follow(debits, "--columns operation=");
+    Path unknown = file(WITH_IDS + ",what,version", row(2, "T2,INSERT,1"), row(2, "T2,DELETE,2"));
+    assertRefused(unknown, KEY, "--columns operation=what");
+    load(unknown, KEY + " --columns operation=what");
+    assertSaved(1);
   }
 
   @Test
   void aValueThatIsDeclaredForOneColumnLeavesTheOthersAlone() {
     load(
         file(
-            WITH_IDS + ",cdc_op,is_settled",
-            row(1, "T1", "2,1"),
-            row(2, "T2", "2,1"),
-            row(2, "T2", "1,1")),
-        "--statuses 1=delete,2=payment");
+            WITH_IDS + ",cdc_op,is_settled,version",
+            row(1, "T1,2,1,1"),
+            row(2, "T2,2,1,1"),
+            row(2, "T2,1,1,2")),
+        KEY + " --statuses 1=delete,2=payment");
     load(
-        file(OP + ",status", row(4, "T3", "c,S"), row(8, "T4", "c,C")),
-        "--statuses S=payment,C=none");
+        file(WITH_IDS + ",op,status,version", row(4, "T3,c,S,1"), row(8, "T4,c,C,1")),
+        KEY + " --statuses S=payment,C=none");
     assertSaved(2, "5");
   }
 
   @Test
-  void deletesUnderOtherNamesAreAppliedOrAskedAbout() {
+  void deletesUnderOtherNamesAreApplied() {
     for (String feed :
         List.of(
-            "SYS_CHANGE_OPERATION,I,D",
-            "header__operation,INSERT,DELETE",
-            "_ab_cdc_deleted_at,,2027-03-02")) {
-      String[] words = feed.split(",");
-      load(file(WITH_IDS + "," + words[0], row(1, words[0], words[1])));
-      assertSaved(1, "1");
-      load(file(WITH_IDS + "," + words[0], row(1, words[0], words[2])));
-    }
-    follow(
-        file(WITH_IDS + ",what", row(1, "T", "INSERT"), row(1, "T", "DELETE")),
-        "--columns operation=what");
-    assertSaved(0, "0");
-  }
-
-  @Test
-  void anUpdateOfTheSignOrThePayerLeavesNoOldRow() {
-    String turned = "b,y,a,x,30,2027-03-01,T2,";
-    load(file(OP, row(500, "T0", "c"), row(-1, "T1", "c"), row(30, "T2", "c")));
-    assertRefused(file(OP, row(2, "T1", "u")), "", "the other sign");
-    assertRefused(file(OP, turned + "u"), "", "another payer");
-    String[] images = {row(-1, "T1", "update_preimage,2"), row(2, "T1", "update_postimage,2")};
-    assertThrows(BadBatch.class, () -> post(DELTA, images));
-    load(
-        file(
-            DELTA,
-            turned + "update_postimage,2",
-            images[0],
-            images[1],
-            row(30, "T2", "update_preimage,2")));
-    assertSaved(3, "532");
-  }
-
-  @Test
-  void anOldImageMayHaveALowerVersionThanItsUpdate() {
-    int ids = 0;
-    for (String feed : List.of("__$operation 2 3 4", SNOWFLAKE + " INSERT,0 DELETE,1 INSERT,1")) {
+            "SYS_CHANGE_OPERATION SYS_CHANGE_VERSION I D",
+            "header__operation header__change_seq INSERT DELETE",
+            "_ab_cdc_deleted_at _ab_cdc_lsn  2027-03-02")) {
       String[] words = feed.split(" ");
-      String columns = WITH_IDS + ",version," + words[0];
-      String id = "T" + ++ids;
-      String turned = "b,y,a,x,90,2027-03-01," + id;
-      load(file(columns, row(100, id, "1," + words[1])));
-      String[] rows = {
-        row(100, id, "1," + words[2]),
-        row(101, id, "2," + words[3]),
-        row(101, id, "2," + words[2]),
-        turned + ",3," + words[3],
-        turned + ",3," + words[2],
-        row(7, id, "4," + words[3])
-      };
-      String[] untilTurned = Arrays.copyOf(rows, 4);
-      assertThrows(BadBatch.class, () -> post(columns, untilTurned));
-      load(file(columns, untilTurned));
-      assertSaved(ids, String.valueOf(7 * ids + 83));
-      load(file(columns, rows));
-      assertSaved(ids, String.valueOf(7 * ids));
+      String columns = WITH_IDS + "," + words[0] + "," + words[1];
+      load(file(columns, row(1, words[0] + "," + words[2] + ",1")), KEY);
+      assertSaved(1);
+      load(file(columns, row(1, words[0] + "," + words[3] + ",2")), KEY);
+      assertSaved(0);
     }
-  }
-
-  @Test
-  void aRowMayBeRenamedAfterAnUpdateThatKeptItsVersion() {
-    String old = row(100, "T", "1,3");
-    load(
-        file(
-            WITH_IDS + ",version,__$operation",
-            row(100, "T", "1,2"),
-            old,
-            row(100, "T", "1,4"),
-            old,
-            "b,y,a,x,90,2027-03-01,T,2,4"));
-    assertSaved(1, "90");
-  }
-
-  @Test
-  void oneBatchMayUpdateAPaymentAndItsRefundWithVersionsOfTheirOwn() {
-    String columns = WITH_IDS + ",version,row_kind";
-    post(columns, row(100, "T", "2,+I"), row(-30, "T", "1,+I"));
-    post(
-        columns,
-        row(100, "T", "2,-U"),
-        row(110, "T", "3,+U"),
-        row(-30, "T", "1,-U"),
-        row(-20, "T", "2,+U"));
-    assertSaved(2, "90");
-  }
-
-  @Test
-  void aCommitsDeleteYieldsToItsInsertInAnEarlierBatch() {
-    post(DELTA, row(1, "T", "insert,2"));
-    post(DELTA, row(1, "T", "delete,2"));
-    assertSaved(1, "1");
-    post(DELTA, row(1, "T", "delete,3"));
-    assertSaved(0, "0");
-    String byTime = WITH_IDS + ",_change_type,_commit_timestamp";
-    post(byTime, row(1, "U", "insert,2027-03-01T10:00:00"));
-    assertThrows(Refused.class, () -> post(byTime, row(1, "U", "delete,2027-03-01T10:00:00")));
-  }
-
-  @Test
-  void aLaterCommitsUpdateOfARefundLeavesItsPayment() {
-    load(file(DELTA, row(100, "T", "insert,1"), row(-30, "T", "insert,1")));
-    String[] rows = {
-      row(100, "T", "update_postimage,2"),
-      row(100, "T", "update_preimage,2"),
-      row(100, "T", "update_preimage,2"),
-      row(-20, "T", "update_postimage,3")
-    };
-    load(file(DELTA, rows));
-    post(DELTA, rows);
-    assertSaved(2, "80");
-  }
-
-  @Test
-  void anInsertBeatsTheDeleteOfItsCommitInATableWithVersionsOfItsOwn() {
-    post(DELTA + ",version", row(1, "T", "insert,6,1"), row(1, "T", "delete,6,1"));
-    assertSaved(1, "1");
-    post(DELTA + ",version", row(1, "T", "insert,6,1"), row(1, "T", "delete,7,1"));
-    assertSaved(0, "0");
-  }
-
-  @Test
-  void alsoIfTheDeleteComesInALaterBatch() {
-    post(DELTA + ",version", row(1, "T", "insert,6,1"));
-    post(DELTA + ",version", row(1, "T", "delete,6,1"));
-    assertSaved(1, "1");
-    post(DELTA + ",version", row(1, "T", "delete,7,1"));
-    assertSaved(0, "0");
-  }
-
-  @Test
-  @KnownBug("at its row's version, a plain delete looks like an overwrite's, and is refused")
-  void aSnowflakeDeleteCarriesItsRowsOwnVersion() {
-    String columns = WITH_IDS + ",version," + SNOWFLAKE;
-    load(file(columns, row(1, "T1", "1,INSERT,0"), row(2, "T2", "1,INSERT,0")));
-    assertDoesNotThrow(() -> load(file(columns, row(1, "T1", "1,DELETE,0"))));
-    post(columns, row(2, "T2", "1,DELETE,0"));
-    assertSaved(0, "0");
-  }
-
-  @Test
-  void anUpdateThatKeepsItsVersionOutlastsItsRefunds() {
-    String columns = WITH_IDS + ",version," + SNOWFLAKE;
-    for (int way = 0; way < 2; way++) {
-      String id = "T" + way;
-      load(file(columns, row(100, id, "1,INSERT,0"), row(-30, id, "1,INSERT,0")));
-      String[] pair = {row(100, id, "1,DELETE,1"), row(100 + way, id, "1,INSERT,1")};
-      load(
-          file(
-              columns,
-              pair[way],
-              pair[1 - way],
-              row(-30, id, "1,DELETE,1"),
-              row(-20, id, "2,INSERT,1")));
-    }
-    assertSaved(4, "161");
-  }
-
-  @Test
-  void aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid() {
-    correctReceiptsPayer(true);
-  }
-
-  @Test
-  void soDoesItsDeleteInAnOverwrite() {
-    correctReceiptsPayer(false);
-  }
-
-  @Test
-  void anOldImageLeavesAnotherNonMembersReceiptWithItsIdAndAccount() {
-    String columns = WITH_IDS + "," + SNOWFLAKE;
-    load(file(WITH_IDS, "YY,p,a,x,100,2027-03-01,T"), "--outsiders");
-    load(file(WITH_IDS, "ZZ,p,a,z,20,2027-03-01,T"), "--outsiders");
-    load(
-        file(columns, "ZZ,p,a,z,20,2027-03-01,T,DELETE,1", "a,z,b,y,20,2027-03-01,T,INSERT,1"),
-        "--outsiders");
-    assertEquals(100, banks.outside(0, true).intValueExact());
-  }
-
-  private void correctReceiptsPayer(boolean isUpdate) {
-    String columns = WITH_IDS + "," + SNOWFLAKE;
-    for (int way = 0; way < 2; way++) {
-      String receipt = "ZZ,%s,a,x,1,2027-03-01,T" + way + ",%s";
-      load(file(columns, receipt.formatted("p", "INSERT,0")), "--outsiders");
-      String[] rows = {
-        receipt.formatted("q", "INSERT," + isUpdate), receipt.formatted("p", "DELETE," + isUpdate)
-      };
-      Collections.rotate(Arrays.asList(rows), way);
-      for (int time = 0; time < 2; time++) {
-        load(file(columns, rows), "--outsiders");
-        assertEquals(way + 1, banks.outside(0, true).intValueExact());
-      }
-    }
-  }
-
-  @Test
-  void anUpdateRenamesNoRowThatIsInsertedAfterIt() {
-    assertRefused(file(OP, row(-30, "T", "c"), row(100, "T", "u")), "", "the other sign");
-    load(file(OP, row(100, "T", "u"), row(-30, "T", "c")));
-    assertSaved(2, "70");
-  }
-
-  @Test
-  void deletingARowThatNeverCountedLeavesThePaymentWithItsId() {
-    String columns = OP + ",status";
-    load(file(columns, row(1, "T1", "c,pending"), row(1, "T1", "c,booked")));
-    load(file(columns, row(1, "T1", "d,pending")));
-    String[] retried = {
-      row(2, "T2", "c,failed"), row(2, "T2", "c,booked"), row(2, "T2", "d,failed")
-    };
-    load(file(columns, retried));
-    assertSaved(2, "3");
-    load(file(columns, row(2, "T2", "d,cancelled")));
-    assertSaved(1, "1");
-  }
-
-  @Test
-  void aPaymentMayBeInsertedAfterItsPendingRowsDelete() {
-    load(
-        file(
-            DELTA.replace(",_commit_version", ",status"),
-            row(1, "T", "update_preimage,pending"),
-            row(2, "T", "update_postimage,pending"),
-            row(2, "T", "delete,pending"),
-            row(3, "T", "insert,booked")));
-    assertSaved(1, "3");
-  }
-
-  @Test
-  @KnownBug("a file's failed row leaves no trace, so its delete looks like the payment's")
-  void alsoIfAnEarlierFileHadTheFailedRow() {
-    load(file(OP + ",status", row(2, "T", "c,failed"), row(2, "T", "c,booked")));
-    load(file(OP + ",status", row(2, "T", "d,failed")));
-    assertSaved(1, "2");
-  }
-
-  @Test
-  void aDeleteOfAFailedPaymentIsNoDebit() {
-    load(file(OP + ",status", row(100, "T1", "D,failed"), row(20, "T2", "I,booked")));
-    assertSaved(1, "20");
-  }
-
-  @Test
-  @KnownBug("a file's pending row leaves no trace, so its booking looks like a change of sign")
-  void aFileMayBookAPendingReversal() {
-    load(file(OP + ",status", row(100, "T", "c,booked"), row(-30, "T", "c,pending")));
-    assertDoesNotThrow(() -> load(file(OP + ",status", row(-30, "T", "u,booked"))));
-  }
-
-  @Test
-  @KnownBug("a file's pending rows are left out before its updates are judged")
-  void aFileMayBookItsOwnPendingReversal() {
-    String[] rows = {
-      row(100, "T", "c,booked"), row(-30, "T", "c,pending"), row(-30, "T", "u,booked")
-    };
-    assertDoesNotThrow(() -> load(file(OP + ",status", rows)));
-  }
-
-  @Test
-  void aCorrectionToZeroDoesNotChooseBetweenAPaymentAndItsReversal() {
-    assertRefused(
-        file(OP, row(50, "T", "c"), row(-2, "T", "c"), row(0, "T", "u")), "", "amount of 0");
-  }
-
-  @Test
-  void debitsAndCreditsAreNoDeletesAndCreates() {
-    assertRefused(file(OP, row(1, "T1", "D"), row(2, "T2", "C")), "", "does not plainly say");
-    Path debits = file(WITH_IDS + ",op_type", row(1, "T1", "D"));
-    assertRefused(debits, "", "operation=,direction=op_type");
-    load(debits, "--columns operation=,direction=op_type");
-    assertSaved(1, "1");
-    Path deletes = file(OP, row(1, "T1", "D"));
-    assertRefused(deletes, "", "may be debits");
-    load(file(OP, row(2, "T2", "I")));
-    load(deletes);
-    assertSaved(1, "2");
-  }
-
-  @Test
-  @KnownBug("a statement that repeats another source's ids has the same bytes")
-  void aStreamMayBeginWithADeleteAfterAFullLoad() {
-    load(file(WITH_IDS, "a,x,b,y,1,2027-03-01,T"));
-    assertDoesNotThrow(() -> load(file(OP, row(1, "T", "D"))));
-    assertSaved(0, "0");
-  }
-
-  @Test
-  void neitherVersionsNorOtherLettersMakeDeletesOfDebits() {
-    String debit = row(1, "T1", "D,1");
-    for (String other : List.of(row(2, "T1", "D,2"), row(2, "T2", "I,1"), row(2, "T2", "R,1"))) {
-      assertRefused(file(OP + ",version", debit, other), "", "may be debits");
-    }
-    load(file(OP + ",version", row(1, "T1", "D,2"), row(1, "T1", "I,1"), row(2, "T2", "D,1")));
-    assertSaved(0, "0");
   }
 
   @Test
   void hoursWithNoHalfOfTheDayAreNotMidnight() {
-    Path file =
-        file(OP + ",version", row(5, "T", "u,2027-03-01T11:30"), row(9, "T", "u,2027-03-01T09:15"));
-    Profile slip = Profile.parse("{\"date_format\": \"yyyy-MM-dd'T'hh:mm\"}");
-    banks.ingest(file, InputOptions.of(slip), "", Doubts.REFUSE, "core", _ -> {});
+    load(
+        file(
+            WITH_IDS + ",op,version",
+            row(5, "T,u,2027-03-01T11:30"),
+            row(9, "T,u,2027-03-01T09:15")),
+        KEY + " --profile {'date_format':'yyyy-MM-dd\\u0027T\\u0027hh:mm'}");
     assertSaved(1, "5");
   }
 }

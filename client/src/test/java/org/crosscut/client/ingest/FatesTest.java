@@ -30,8 +30,8 @@ class FatesTest extends Loading {
 
   @Test
   void aLineThatIsSentAsTwoRowsCountsOnce() {
-    Path feed = file(",transaction_id,version,op", "a,x,b,y,1,A,3,insert", "a,x,b,y,2,A,,update");
-    assertFates("1 worth 2: 1 worth 2 new", load(feed));
+    Path feed = file(",transaction_id,version", "a,x,b,y,1,A,3", "a,x,b,y,2,A,");
+    assertFates("1 worth 2: 1 worth 2 new", load(feed, "--correct"));
   }
 
   @Test

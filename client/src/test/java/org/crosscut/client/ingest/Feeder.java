@@ -40,7 +40,7 @@ final class Feeder {
 
   /** Otherwise only their keys make its batches safe to repeat. */
   boolean mayStartAgain() {
-    return withOffsets || (columns.contains("transaction_id") && !columns.endsWith("op"));
+    return withOffsets || columns.contains("transaction_id");
   }
 
   /** A night that comes a second time is left out, unless the feed {@link #mayStartAgain}. */

@@ -88,6 +88,7 @@ abstract class Loading {
         case "source" -> source = words[1];
         case "bank" -> bank = words[1];
         case "dollar" -> rates = Map.of("EUR", BigDecimal.ONE, "USD", new BigDecimal(words[1]));
+        case "profile" -> fields.add(words[1].substring(1, words[1].length() - 1));
         case "outsiders" -> fields.add(field + "true");
         case "id-scope", "skip", "disjoint-from" -> fields.add(field + "['" + words[1] + "']");
         case "columns", "statuses", "bank-names", "iban-banks" ->

@@ -103,23 +103,6 @@ class NightsModelTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "day", "account"})
-  void oneTablesChangesEndAlikeAsFilesAsBatchesAndAsAStream(String scope) {
-    List<Executable> stories = new ArrayList<>();
-    Map<String, Plot<TableStory>> plots =
-        Map.of(
-            "files", TableStory::asFiles,
-            "batches", story -> story.asFeed(false),
-            "stream", story -> story.asFeed(true));
-    for (int each = 0; each < 2 * SEEDS; each++) {
-      int seed = each;
-      plots.forEach((way, plot) ->
-          stories.add(() -> tell(way + ", seed " + seed, new TableStory(scope, seed), plot)));
-    }
-    assertAll(stories);
-  }
-
   private interface Plot<S> {
     void tell(S story) throws IOException;
   }

@@ -69,7 +69,10 @@ final class Story extends Loading {
     payments = new Payments(naming, large, random);
     nights = large ? 3 : 9;
     order = random.nextInt(3);
-    declared = "--minus reversal" + (naming == Naming.IDS_BY_DAY ? " --id-scope day" : "");
+    declared =
+        "--minus reversal"
+            + (naming == Naming.IDS_BY_DAY ? " --id-scope day" : "")
+            + (naming == Naming.CHANGES ? " --row-key transaction_id" : "");
   }
 
   /** A file each night. If it has ids that are safe to repeat, a feed may post them too. */
@@ -131,6 +134,7 @@ final class Story extends Loading {
         Map<String, String> headers = new HashMap<>();
         if (withOffsets) headers.put("Load", "topic " + from + " " + (to - 1));
         if (naming == Naming.IDS_BY_DAY) headers.put("Profile", "{\"id_scope\": [\"day\"]}");
+        if (naming == Naming.CHANGES) headers.put("Profile", "{\"row_key\": \"transaction_id\"}");
         String csv =
             PlainLines.HEADER + naming.columns + "\n" + payments.text(topic.subList(from, to));
         String key = "feed-" + keys++;

@@ -17,6 +17,7 @@ import org.crosscut.client.input.PlainLines;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Refused;
+import org.crosscut.ledger.rows.Profile;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,13 +201,18 @@ class WithIdsTest extends Loading {
   }
 
   @Test
-  void aDeleteWithNoVersionKeepsTheHighestAndReplacesAny() {
-    String columns = ",txn_id,version,op";
-    load(file(columns, "a,1,b,2,1,T2,5,c"));
+  void aCancellationWithNoVersionKeepsTheHighestAndReplacesAny() {
+    String columns = ",txn_id,version,status";
+    load(file(columns, "a,1,b,2,1,T2,5,paid"));
     load(
         file(
-            columns, "a,1,b,2,1,T1,2,c", "a,1,b,2,1,T1,,d", "a,1,b,2,1,T2,2,c", "a,1,b,2,1,T2,,d"));
-    load(file(columns, "a,1,b,2,1,T1,1,c"));
+            columns,
+            "a,1,b,2,1,T1,2,paid",
+            "a,1,b,2,1,T1,,void",
+            "a,1,b,2,1,T2,2,paid",
+            "a,1,b,2,1,T2,,void"),
+        "--correct");
+    load(file(columns, "a,1,b,2,1,T1,1,paid"));
     assertSaved(0);
   }
 
@@ -224,14 +230,14 @@ class WithIdsTest extends Loading {
   void aChangeFeedLoadsTwiceAsOnce() {
     Path feed =
         file(
-            ",txn_id,_change_type",
-            "a,1,b,2,5,T1,insert",
-            "a,1,b,3,6,T2,insert",
-            "a,1,b,2,5,T1,update_preimage",
-            "a,1,b,4,1,T1,update_postimage",
-            "a,1,b,3,6,T2,delete");
-    load(feed);
-    load(feed);
+            ",txn_id,_change_type,_commit_version",
+            "a,1,b,2,5,T1,insert,1",
+            "a,1,b,3,6,T2,insert,1",
+            "a,1,b,2,5,T1,update_preimage,2",
+            "a,1,b,4,1,T1,update_postimage,2",
+            "a,1,b,3,6,T2,delete,2");
+    load(feed, "--row-key transaction_id");
+    load(feed, "--row-key transaction_id");
     assertSaved(1);
   }
 
@@ -265,7 +271,8 @@ class WithIdsTest extends Loading {
         file(WITH_IDS, named(0, 10)),
         "",
         _ -> {
-          banks.post(0, "update", header + ",op\na,x,b,y,3,2027-03-01,T7,u\n");
+          banks.post(
+              0, "update", header + "\na,x,b,y,3,2027-03-01,T7\n", Map.of("Correct", "true"));
           banks.post(
               0, "correct", header + "\na,x,b,y,5,2027-03-01,T9\n", Map.of("Correct", "true"));
         });
@@ -313,7 +320,7 @@ class WithIdsTest extends Loading {
             "a,1,b,2,1,2027-03-01,T2,u",
             "a,1,b,2,9,2027-03-01,T3,u",
             "a,1,b,2,9,2027-03-01,T4,c");
-    load(changes, "--changeover 2027-03-02");
+    load(changes, "--changeover 2027-03-02 --row-key transaction_id --sequence 1");
     assertSaved(1);
   }
 
@@ -337,50 +344,43 @@ class WithIdsTest extends Loading {
   @Test
   void aFileHasOneOutcomeOnEveryPath() {
     SplittableRandom random = new SplittableRandom(31);
-    String columns = WITH_IDS + ",status,op,version";
-    int taken = 0;
+    String columns = WITH_IDS + ",status,version";
+
     for (int trial = 0; trial < 300; trial++) {
       boolean versions = random.nextBoolean();
       List<String> rows = new ArrayList<>();
       for (int row = random.nextInt(1, 6); row > 0; row--) {
         rows.add(
-            "a,1,b,2,%d,2027-03-01,T%d,%s,%s,%s"
+            "a,1,b,2,%d,2027-03-01,T%d,%s,%s"
                 .formatted(
                     random.nextInt(1, 3),
                     2 * trial + random.nextInt(2),
                     random.nextInt(4) == 0 ? "pending" : "booked",
-                    "ccuud".charAt(random.nextInt(5)),
                     versions ? random.nextInt(4) : ""));
       }
       Path path = file(columns, rows.toArray(String[]::new));
-      InputFile input =
-          TransferInput.open(path, InputOptions.DEFAULT, LocalBanks.NAMES).files().getFirst();
+      InputOptions correcting = new InputOptions(Profile.NONE, null, Map.of(), true);
+      InputFile input = TransferInput.open(path, correcting, LocalBanks.NAMES).files().getFirst();
       List<Transfer> read = new ArrayList<>();
-      try {
-        input.read(read::add);
-      } catch (Failure conflict) {
-        assertRefused(path, "", "--correct");
-        continue;
-      }
+      input.read(read::add);
       BigDecimal sum =
           read.stream()
               .map(row -> new BigDecimal(row.amount()))
               .reduce(BigDecimal.ZERO, BigDecimal::add);
       BigDecimal before = banks.amount();
-      load(path);
-      load(path);
+      load(path, "--correct");
+      load(path, "--correct");
       assertEquals(0, before.add(sum).compareTo(banks.amount()), rows.toString());
       try {
         banks.post(
             0,
             "k" + trial,
-            PlainLines.HEADER + columns + "\n" + String.join("\n", rows).replace(",T", ",F"));
+            PlainLines.HEADER + columns + "\n" + String.join("\n", rows).replace(",T", ",F"),
+            Map.of("Correct", "true"));
       } catch (Refused refused) {
         throw new AssertionError(rows.toString(), refused);
       }
       assertEquals(0, before.add(sum).add(sum).compareTo(banks.amount()), rows.toString());
-      taken++;
     }
-    assertTrue(taken > 200, "taken " + taken);
   }
 }

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SameMeaningTest {
   private static final int SEEDS = 40;
   private static final String BANKS =
-      "'outsiders': true, 'bank_names': {'AAAADEFFXXX': 'a', 'BBBBITMM': 'b'},"
+      "'row_key': 'tx_id', 'outsiders': true, 'bank_names': {'AAAADEFFXXX': 'a', 'BBBBITMM': 'b'},"
           + " 'iban_banks': {'DE37040044': 'a', 'IT05428': 'b'}";
   private static final List<List<String>> SPELLINGS =
       List.of(
@@ -184,6 +184,7 @@ class SameMeaningTest {
           TransferInput.draft(root, InputOptions.DEFAULT, Reading.BANKS)
               .replaceAll("(\"(AAAA|DE)\\w+\" : )\"\\?.*\"", "$1\"a\"")
               .replaceAll("(?i)(\"(BBBB|IT)\\w+\" : )\"\\?.*\"", "$1\"b\"")
+              .replace("? the table's primary key", "tx_id")
               .replace("? reversal, out or debit", "reversal");
       export.assertIsIn(root, InputOptions.of(Profile.parse(answered)));
     }

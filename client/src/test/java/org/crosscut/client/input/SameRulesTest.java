@@ -93,8 +93,6 @@ class SameRulesTest {
           ,State   | a,1,b,2,7,COMPLETED / a,1,b,2,7,REVERTED          | 3 | does not plainly say
           ,status  | a,1,b,2,7,booked / a,1,b,2,7,                     | 3 | does not plainly say
           ,reversed | a,1,b,2,7,false / a,1,b,2,7,true                 | 3 | reversed:true
-          ,op      | a,1,b,2,7,c / a,1,b,2,7,u                         | 3 | no column says which
-          ,txn_id,operation | a,1,b,2,7,T1,D                           | 2 | does not plainly say
           ,txn_id  | a,1,b,2,7,T1 / a,1,b,2,7,                         | 3 | names no transfer
           ,uetr    | a,1,b,2,7,NOTPROVIDED                             | 2 | names no transfer
           ,tx_id   | a,1,b,2,7,1.23457E+11                             | 2 | stored as a number

@@ -45,6 +45,7 @@ public final class Draft {
   public Consumer<Row> begin(Layout layout) {
     askForColumn(layout, Column.TRANSACTION_ID, Meaning.MAY_BE_AN_ID);
     askForColumn(layout, Column.BOOKING_DATE, LIKE_A_DATE);
+    if (!layout.lackOfKey().isEmpty()) json.put("row_key", "? the table's primary key");
     int[] dates =
         layout.has(Column.BOOKING_DATE) || profile.rulesOut(Column.BOOKING_DATE)
             ? new int[] {layout.field(Column.BOOKING_DATE)}

@@ -3,6 +3,7 @@ package org.crosscut.ledger.rows;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -35,6 +36,10 @@ public final class Layout {
   private final long line;
   private final CurrencyColumns currencyColumns;
   private final int[] fields = new int[Column.values().length];
+  private final @Nullable ChangeColumns changes;
+
+  /** What is wrong with the header for all but tombstones, or "". */
+  private final String lack;
 
   /**
    * @param line the header's
@@ -57,26 +62,71 @@ public final class Layout {
         Arrays.stream(Column.values())
             .filter(column -> !has(column) && !mayBeAbsent(column, hasHolder))
             .toList();
-    if (!missing.isEmpty()) {
-      throw refusal(describeMissing(missing, hasHolder));
+    lack = missing.isEmpty() ? "" : describeMissing(missing, hasHolder);
+    if (profile.rowKey().isEmpty()) requireWhole();
+    List<String> padded = new ArrayList<>(header);
+    for (Column column : List.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT, Column.AMOUNT)) {
+      if (has(column)) continue;
+      // Past the end of every row, it reads as empty.
+      fields[column.ordinal()] = padded.size();
+      padded.add(column.toString());
     }
     refuseSharedFields();
     findUndeclared(Column.TRANSACTION_ID, ID_NAMES);
     findUndeclared(Column.BOOKING_DATE, DATE_NAMES);
-    findUndeclared(Column.VERSION, has(Column.TRANSACTION_ID) ? List.of("version") : List.of());
-    if (has(Column.TRANSACTION_ID) && !Standing.operationsOf(this).isEmpty()) {
-      findUndeclared(Column.VERSION, FeedOrder.COMMITS);
-    }
+    boolean isKeyed = !profile.rowKey().isEmpty();
+    if (isKeyed || has(Column.TRANSACTION_ID)) findUndeclared(Column.VERSION, List.of("version"));
+    if (isKeyed) findUndeclared(Column.VERSION, ChangeColumns.COMMITS);
     if (profile.columns().containsKey(Column.CURRENCY)) {
-      currencyColumns = CurrencyColumns.chosen(header, field(Column.CURRENCY));
+      currencyColumns = CurrencyColumns.chosen(padded, field(Column.CURRENCY));
     } else {
-      currencyColumns = new CurrencyColumns(header, unusedNamed(_ -> true), field(Column.AMOUNT));
+      currencyColumns = new CurrencyColumns(padded, unusedNamed(_ -> true), field(Column.AMOUNT));
       fields[Column.CURRENCY.ordinal()] = currencyColumns.named();
     }
     int[] directions = unusedNamed(Direction::isColumn);
     if (!profile.columns().containsKey(Column.DIRECTION) && directions.length == 1) {
       fields[Column.DIRECTION.ordinal()] = directions[0];
     }
+    changes = isKeyed ? new ChangeColumns(this) : null;
+  }
+
+  /** Null unless its source has a {@link Profile#rowKey}. */
+  public @Nullable ChangeColumns changes() {
+    return changes;
+  }
+
+  /** If not, it lacks columns, and its rows can only be tombstones. */
+  public boolean isWhole() {
+    return lack.isEmpty();
+  }
+
+  void requireWhole() {
+    if (!isWhole()) throw refusal(lack);
+  }
+
+  /** Why no row can be read until its source declares a {@link Profile#rowKey}, or "". */
+  public String lackOfKey() {
+    if (changes != null) return "";
+    if (profile.sequence() != null) {
+      return "a sequence orders the changes of a row. Name its key with "
+          + medium.declare("row_key", "NAME");
+    }
+    return fieldsOf(Column.OPERATION).mapToObj(this::describeKeyless).findFirst().orElse("");
+  }
+
+  String describeKeyless(int operations) {
+    String likely =
+        names.contains("metadatarowid")
+            ? header.get(names.indexOf("metadatarowid"))
+            : has(Column.TRANSACTION_ID) ? ChangeColumns.BY_ID : "NAME";
+    Column column =
+        fieldsOf(Column.OPERATION).findAny().isPresent() ? Column.OPERATION : Column.STATUS;
+    return ("column %s makes these rows changes of a table, and nothing says which row each is of."
+            + " Declare the table's primary key, as with %s. If the column holds no operations, add %s")
+        .formatted(
+            Misread.show(header.get(operations)),
+            medium.declare("row_key", likely),
+            medium.declare("columns", column, ""));
   }
 
   /** How many of a transfer's five columns a row names: the header is the first that names most. */
@@ -87,6 +137,11 @@ public final class Layout {
             .map(column -> wantedName(column, profile))
             .filter(name -> !name.isEmpty() && names.contains(name))
             .count();
+  }
+
+  /** Whether a column of that name is taken for the transaction id. */
+  public static boolean namesIds(String name) {
+    return ID_NAMES.contains(Row.simplify(name));
   }
 
   /** Its place in a row, or {@link #ABSENT}. */
@@ -109,7 +164,7 @@ public final class Layout {
 
   /** The currency that the amount's heading names, or "". */
   public String currencyOfHeading() {
-    return Currencies.inHeading(header.get(field(Column.AMOUNT)));
+    return isWhole() ? Currencies.inHeading(header.get(field(Column.AMOUNT))) : "";
   }
 
   /** A new check of how the rows of one text are split into fields. */
@@ -137,23 +192,6 @@ public final class Layout {
         .collect(toSet());
   }
 
-  /** An undeclared column of operations whose name would do for debits and credits too. */
-  public @Nullable String operationsInDoubt() {
-    return Standing.of(this).stream()
-        .filter(Standing::mayMarkDebits)
-        .map(standing -> header.get(standing.field))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Tests whether a status or a flag says that a row is no payment, whatever its operation. */
-  public Predicate<Row> saysUnpaid() {
-    List<Standing> statuses =
-        Standing.of(this).stream().filter(each -> !each.isOperation()).toList();
-    return row ->
-        statuses.stream().anyMatch(each -> each.knows(row) && each.of(row) == Profile.Says.NONE);
-  }
-
   /** All fields with this meaning. There may be several statuses or operations. */
   public IntStream fieldsOf(Column column) {
     return column == Column.STATUS || column == Column.OPERATION
@@ -163,15 +201,14 @@ public final class Layout {
 
   /** Whether the field says anything of a transfer. */
   public boolean uses(int field) {
-    return needs(field)
-        || names.get(field).equals(FeedOrder.ROW_ID)
-        || Standing.of(this).stream().anyMatch(standing -> standing.field == field);
+    return needs(field) || Standing.of(this).stream().anyMatch(standing -> standing.field == field);
   }
 
   /** Whether rows cannot be read without the field. */
   public boolean needs(int field) {
     return IntStream.of(fields).anyMatch(used -> used == field)
         || field == currencyField()
+        || (changes != null && changes.uses(field))
         || names.get(field).equals(Feed.UPDATE_FLAG)
         || neededStandings().contains(header.get(field));
   }
@@ -213,7 +250,8 @@ public final class Layout {
     }
   }
 
-  private int find(String name) {
+  /** By its {@linkplain Row#simplify simple} name. */
+  int find(String name) {
     int first = name.isEmpty() ? -1 : names.indexOf(name);
     if (first >= 0 && names.lastIndexOf(name) != first) {
       throw refusal(

@@ -60,17 +60,16 @@ public final class LoneRows {
    * The fields that are kept.
    *
    * @param roles what each says, in the same words for all layouts
-   * @param operations the places of a change stream's operations
    */
-  public record Form(List<String> names, List<String> roles, List<Integer> operations) {}
+  public record Form(List<String> names, List<String> roles) {}
 
   /**
-   * @param values one for each field of the form. An old image has those of its row's delete.
-   * @param kind rows of one kind may share a batch, with empty cells for each other's fields
+   * @param values one for each field of the form
+   * @param kind rows of one kind may share a batch, with empty cells for each other's fields. A
+   *     delete that has only its key is of the kind "", which goes with any.
    * @param currency the one that the row names anywhere, or ""
    * @param facts null if the bank will leave it out or refuse it
-   * @param name of a change stream's row: what names its row beside the id. The last part is a
-   *     non-member's account, which a bank may do without.
+   * @param sequencedBy the column in which a change has its sequence, or "". A batch has only one.
    */
   public record Judged(
       Form form,
@@ -78,23 +77,11 @@ public final class LoneRows {
       String kind,
       String currency,
       @Nullable Facts facts,
-      List<String> name,
-      FeedOrder.By order) {
-    /** Whether the rows of one commit come in any order. */
-    public boolean isInAnyOrder() {
-      return order == FeedOrder.By.NET;
-    }
-
+      @Nullable Change change,
+      String sequencedBy) {
     public String valueOf(String role) {
       int at = form.roles.indexOf(role);
       return at < 0 ? "" : values.get(at);
-    }
-
-    /** An insert that takes the place of whatever has its name. */
-    public Judged asUpsert() {
-      List<String> cells = new ArrayList<>(values);
-      form.operations.forEach(at -> cells.set(at, "upsert"));
-      return new Judged(form, cells, kind, currency, facts, name, order);
     }
   }
 
@@ -125,12 +112,12 @@ public final class LoneRows {
   private final String holder;
   private final boolean allCorrect;
   private final BankNames banks;
-  private final BankNames payers;
+
   private final Meaning meaning;
   private final int[] kept;
   private final int[] others;
   private final Form form;
-  private final FeedOrder.By order;
+
   private final String kind;
 
   /** A declared value may mean something else once its column has a flag beside it. */
@@ -139,7 +126,7 @@ public final class LoneRows {
   private final List<Standing> besideAFlag;
 
   private final int direction;
-  private final int updateFlag;
+
   private final Direction[] meaningsOfYes;
   private final int currencyField;
 
@@ -153,11 +140,10 @@ public final class LoneRows {
 
   /**
    * @param holder the bank whose rows they are
-   * @param joined all banks that ever were members
    * @param allCorrect whether the sender has said that every row corrects
    * @throws Misread if no row of that layout can be read
    */
-  public LoneRows(Layout layout, String holder, List<String> joined, boolean allCorrect) {
+  public LoneRows(Layout layout, String holder, boolean allCorrect) {
     this.allCorrect = allCorrect;
     this.layout = layout;
     this.holder = holder;
@@ -169,32 +155,20 @@ public final class LoneRows {
             .distinct()
             .toList();
     banks = new BankNames(profile, members, Medium.BATCH);
-    payers = new BankNames(profile, joined, Medium.BATCH);
+
     meaning = newMeaning();
     List<String> names = layout.header();
     kept =
         IntStream.range(0, names.size())
-            .filter(field -> layout.uses(field) || meaning.order().isCommit(field))
+            .filter(layout::uses)
             .filter(field -> field != layout.field(Column.CURRENCY))
             .toArray();
     direction = layout.field(Column.DIRECTION);
-    updateFlag =
-        IntStream.of(layout.unusedNamed(Feed.UPDATE_FLAG::equals))
-            .findFirst()
-            .orElse(Layout.ABSENT);
     others =
         IntStream.range(0, names.size())
             .filter(field -> field == direction || Arrays.binarySearch(kept, field) < 0)
             .toArray();
-    form =
-        new Form(
-            IntStream.of(kept).mapToObj(names::get).toList(),
-            IntStream.of(kept).mapToObj(this::roleOf).toList(),
-            layout
-                .fieldsOf(Column.OPERATION)
-                .mapToObj(field -> Arrays.binarySearch(kept, field))
-                .toList());
-    order = new FeedOrder(layout).by();
+    form = formOf(kept);
     standings = Standing.of(layout);
     Layout flagged = standings.size() == 1 ? widen(layout, "is_voided_flag") : null;
     besideAFlag =
@@ -202,14 +176,13 @@ public final class LoneRows {
             ? List.of()
             : Standing.of(flagged).stream().filter(each -> each.field < names.size()).toList();
     kind =
-        (order == FeedOrder.By.NET)
-            + IntStream.of(kept)
-                .filter(layout::needs)
-                .mapToObj(this::roleOf)
-                .filter(role ->
-                    !role.equals(Column.BOOKING_DATE.name()) && !role.equals(Column.VERSION.name()))
-                .sorted()
-                .collect(joining("\n", "\n", ""));
+        IntStream.of(kept)
+            .filter(layout::needs)
+            .mapToObj(this::roleOf)
+            .filter(role ->
+                !role.equals(Column.BOOKING_DATE.name()) && !role.equals(Column.VERSION.name()))
+            .sorted()
+            .collect(joining("\n", "\n", ""));
     meaningsOfYes = names.stream().map(Direction::flaggedBy).toArray(Direction[]::new);
     currencyField =
         layout.currencyField() != Layout.ABSENT || profile.rulesOut(Column.CURRENCY)
@@ -219,6 +192,12 @@ public final class LoneRows {
                 .orElse(Layout.ABSENT);
     layout.currencyColumns().watches().forEach(this::probe);
     layout.currencyColumns().watchesOfOthers().forEach(this::probe);
+  }
+
+  private Form formOf(int[] fields) {
+    return new Form(
+        IntStream.of(fields).mapToObj(layout.header()::get).toList(),
+        IntStream.of(fields).mapToObj(this::roleOf).toList());
   }
 
   /** With one more field, or null if it can have none of that name. */
@@ -237,7 +216,15 @@ public final class LoneRows {
         .filter(column -> layout.field(column) == field)
         .map(Column::name)
         .findFirst()
-        .orElse(":" + layout.header().get(field));
+        .orElseGet(() -> {
+          String name = layout.header().get(field);
+          return ":" + (isOfChange(field) ? Row.simplify(name) : name);
+        });
+  }
+
+  private boolean isOfChange(int field) {
+    ChangeColumns changes = layout.changes();
+    return changes != null && (changes.uses(field) || field == layout.field(Column.VERSION));
   }
 
   private void probe(CurrencyWatch watch) {
@@ -249,7 +236,7 @@ public final class LoneRows {
   }
 
   private Meaning newMeaning() {
-    Meaning fresh = new Meaning(layout, banks, holder).eachAlone();
+    Meaning fresh = new Meaning(layout, banks, holder);
     fresh.keepCorrectionsBeforeChangeover(allCorrect);
     return fresh;
   }
@@ -264,18 +251,21 @@ public final class LoneRows {
    */
   public Judged judge(List<String> values) {
     Row row = new Fields(values);
-    Facts facts = factsOf(row);
-    boolean isOld = facts != null && facts.change() == Change.OLD_IMAGE;
+    Change change = meaning.changeOf(row);
+    Facts facts = change != null && change.isIgnored() ? null : factsOf(row, change);
+    if (change != null && change.operation() == Operation.DELETE && facts == null) {
+      return bare(values, change);
+    }
     String currency = "";
-    if (facts != null && !isOld) {
+    boolean counts = change == null || !(change.isTombstone() || change.isIgnored());
+    if (facts != null && counts) {
       if (verdicts.size() == MOST_VERDICTS) verdicts.clear();
       currency = verdicts.computeIfAbsent(clues(row), _ -> verdict(values));
     }
-    if (!profile.ibanBanks().isEmpty() && !isOld) requireBanks(row);
+    if (!profile.ibanBanks().isEmpty() && counts) requireBanks(row);
     String[] cells = new String[kept.length];
     for (int at = 0; at < cells.length; at++) {
       cells[at] = kept[at] == direction ? plainSide(row) : values.get(kept[at]);
-      if (isOld) cells[at] = asDelete(kept[at], cells[at]);
     }
     return new Judged(
         form,
@@ -283,8 +273,33 @@ public final class LoneRows {
         mayShareFlags(row) ? kind : kind + form.roles,
         currency,
         facts,
-        facts != null && facts.change() != Change.NONE ? name(row, facts) : List.of(),
-        order);
+        change,
+        sequencedBy());
+  }
+
+  private String sequencedBy() {
+    ChangeColumns changes = layout.changes();
+    return changes == null ? "" : Row.simplify(changes.sequenceName());
+  }
+
+  /** A delete that says no more than its key and its sequence. */
+  private Judged bare(List<String> values, Change change) {
+    int flag = layout.header().indexOf(ChangeColumns.TOMBSTONE);
+    int[] fields = IntStream.of(kept).filter(field -> isOfChange(field) && field != flag).toArray();
+    Form own = formOf(fields);
+    return new Judged(
+        new Form(
+            with(own.names, ChangeColumns.TOMBSTONE), with(own.roles, ChangeColumns.TOMBSTONE)),
+        with(IntStream.of(fields).mapToObj(values::get).toList(), "true"),
+        "",
+        "",
+        null,
+        change,
+        sequencedBy());
+  }
+
+  private static List<String> with(List<String> some, String last) {
+    return Stream.concat(some.stream(), Stream.of(last)).toList();
   }
 
   private boolean mayShareFlags(Row row) {
@@ -294,49 +309,19 @@ public final class LoneRows {
     return alone.knows(row) && beside.knows(row) && alone.of(row) == beside.of(row);
   }
 
-  private String asDelete(int field, String value) {
-    for (Standing standing : standings) {
-      if (standing.field == field) return standing.isOperation() ? "delete" : value;
-    }
-    return field == updateFlag ? "false" : value;
-  }
-
-  private List<String> name(Row row, Facts facts) {
-    boolean swapped = facts.swapped();
-    Column end = swapped ? Column.TO_BANK : Column.FROM_BANK;
-    String payer = row.bare(layout.field(swapped ? Column.TO_ACCOUNT : Column.FROM_ACCOUNT));
-    String payee = row.bare(layout.field(swapped ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT));
-    String member =
-        payers
-            .of(row.bare(layout.field(end)).strip(), payer)
-            .map(bank -> bank.kind() == BankNames.Kind.MEMBER ? bank.name() : "")
-            .orElse(layout.has(end) ? "" : holder);
-    boolean payeesEntry =
-        swapped
-            || (facts.credit() && profile.credits() == Profile.Credits.PAYMENTS)
-            || !member.equals(holder);
-    NameParts parts = NameParts.of(profile.idScope(), false, payeesEntry);
-    return List.of(
-        member,
-        (facts.negated() ? -signOf(row) : signOf(row)) < 0 ? "-" : "",
-        parts.day() ? String.valueOf(facts.day()) : "",
-        parts.payer() ? Ids.canonical(payer) : "",
-        parts.payee() ? Ids.canonical(payee) : "",
-        member.isEmpty() ? Ids.canonical(payer) : "");
-  }
-
-  private @Nullable Facts factsOf(Row row) {
+  private @Nullable Facts factsOf(Row row, @Nullable Change change) {
+    boolean isTombstone = change != null && change.isTombstone();
     try {
-      return read(meaning, row);
+      return isTombstone && !meaning.isWhole(row) ? null : read(meaning, row, change);
     } catch (Misread misread) {
-      if (isDeclaredSkipped(row)) return null;
+      if (isTombstone || isDeclaredSkipped(row)) return null;
       throw misread;
     }
   }
 
   /** Only the bank knows who owns a row, and refuses one of its own that lacks its id. */
-  private @Nullable Facts read(Meaning by, Row row) {
-    return by.read(row, signOf(row), false, false);
+  private @Nullable Facts read(Meaning by, Row row, @Nullable Change change) {
+    return by.read(row, change, signOf(row), false, false);
   }
 
   private int signOf(Row row) {
@@ -462,7 +447,7 @@ public final class LoneRows {
     named.see(layout.currencyOfHeading(), 1);
     named.see(row.bare(layout.currencyField()), row.line());
     for (int copy = 0; copy < copies; copy++) {
-      var _ = read(alone, row);
+      var _ = read(alone, row, alone.changeOf(row));
     }
     alone.finish(named);
     if (named.one().isEmpty()) named.see(row.bare(currencyField), row.line());

@@ -68,19 +68,20 @@ public final class Meaning {
   private final Times times;
   private final OtherColumns currencyColumns;
   private final List<Standing> standings;
-  private final boolean hasStatus;
   private final Feed feed;
+  private final @Nullable ChangeColumns changes;
+  private final String lackOfKey;
   private final List<CreditWatch> creditWatches = new ArrayList<>();
   private final List<StatusWatch> statusWatches = new ArrayList<>();
   private final Map<String, Integer> days = new HashMap<>();
   private final Direction meaningOfYes;
   private final boolean readsMarks;
   private LeftOut leftOut = LeftOut.NO_PAYMENT;
-  private Change lastChange = Change.NONE;
+
   private boolean keepsCorrections;
   private boolean allCorrect;
   private Set<String> departed = Set.of();
-  private boolean alone;
+
   private boolean hasBlankSide;
   private long firstBlankMark;
 
@@ -100,17 +101,12 @@ public final class Meaning {
         direction == Layout.ABSENT ? Direction.NEITHER : Direction.flaggedBy(name(direction));
     readsMarks = direction != Layout.ABSENT && profile.actsOnCredits();
     standings = Standing.of(layout);
-    hasStatus = standings.stream().anyMatch(Standing::maySayNone);
+    changes = layout.changes();
+    lackOfKey = layout.lackOfKey();
     feed = new Feed(layout, standings);
     watchForCredits();
     watchForStatuses();
-    requireWhatIsDeclared();
-  }
-
-  /** Has it bring no rows of a change stream together, and so keep none. */
-  Meaning eachAlone() {
-    alone = true;
-    return this;
+    if (layout.isWhole()) requireWhatIsDeclared();
   }
 
   private void watchForCredits() {
@@ -130,7 +126,8 @@ public final class Meaning {
   }
 
   private void watchForStatuses() {
-    if (hasStatus || profile.columns().containsKey(Column.STATUS)) return;
+    if (standings.stream().anyMatch(Standing::maySayNone)
+        || profile.columns().containsKey(Column.STATUS)) return;
     for (int field : layout.unusedNamed(StatusWatch::mayBeUnder)) {
       if (standings.stream().noneMatch(standing -> standing.field == field)) {
         statusWatches.add(new StatusWatch(name(field), field, medium));
@@ -141,6 +138,7 @@ public final class Meaning {
   private void requireWhatIsDeclared() {
     int[] references = layout.unusedNamed(MAY_BE_AN_ID);
     if (medium == Medium.FILE
+        && changes == null
         && !layout.has(Column.TRANSACTION_ID)
         && !profile.rulesOut(Column.TRANSACTION_ID)
         && references.length > 0) {
@@ -177,89 +175,83 @@ public final class Meaning {
     return banks.of(row, end);
   }
 
-  /** Whether a column can say that a row is no payment, other than by deleting it. */
-  public boolean hasStatus() {
-    return hasStatus;
+  /** Ask first of each row that is not blank. Null says that its source has only plain rows. */
+  public @Nullable Change changeOf(Row row) {
+    if (changes == null) {
+      if (!lackOfKey.isEmpty()) throw layout.refusal(lackOfKey);
+      return null;
+    }
+    feed.see(row);
+    Operation operation = changes.saysDeleted(row) ? Operation.DELETE : feed.operationOf(row);
+    if (operation == Operation.IGNORE) return Change.IGNORED;
+    boolean isTombstone = operation == Operation.DELETE;
+    if (!isTombstone) {
+      for (Standing standing : standings) isTombstone |= standing.of(row) == Says.NONE;
+    }
+    if (!isTombstone) layout.requireWhole();
+    return new Change(
+        changes.key(row, field -> id(row, field)), changes.sequence(row), operation, isTombstone);
   }
 
-  /** Whether a column holds a change stream's operations. */
-  public boolean hasOperations() {
-    return standings.stream().anyMatch(Standing::isOperation);
+  /** Whether the row has both accounts and an amount. */
+  public boolean isWhole(Row row) {
+    return layout.isWhole()
+        && !row.bare(layout.field(Column.FROM_ACCOUNT)).isBlank()
+        && !row.bare(layout.field(Column.TO_ACCOUNT)).isBlank()
+        && !row.bare(layout.field(Column.AMOUNT)).isBlank();
   }
 
-  /** Ask first of each row, since an update or a delete must never be left out as incomplete. */
-  public void requireWholeIfChange(Row row) {
-    feed.requireWholeIfChange(row);
+  /** For a change whose row cannot be read, or is left out. It is then a tombstone. */
+  public Facts bare(Row row, Change change) {
+    return new Facts("", Facts.UNDATED, versionOfChange(row), false, false, false, false, change);
   }
 
   /**
    * Reads a row that has its accounts and an amount. Null says that it is to be counted as {@link
    * #leftOut}, and no more. So is a mirror with no id, which must not stop the owned rows.
    *
+   * @param change what {@link #changeOf} gave
    * @param sign that of the amount as it is written: -1, 0 or 1
    * @param ownsFrom whether the row is owned if {@code from_account} is its payer
    * @param ownsTo and if {@code to_account} is
    */
-  public @Nullable Facts read(Row row, int sign, boolean ownsFrom, boolean ownsTo) {
-    Change change = feed.changeOf(row);
-    lastChange = change;
-    boolean isOld = change == Change.OLD_IMAGE;
-    if (isOld && (lacksId(row) || (needsDay() && day(row) == Facts.UNDATED))) {
-      return leave(LeftOut.OLD_IMAGE);
-    }
-    boolean payment = !isOld;
-    boolean corrects = isOld || change == Change.UPDATE;
+  public @Nullable Facts read(
+      Row row, @Nullable Change change, int sign, boolean ownsFrom, boolean ownsTo) {
+    boolean isPlain = change == null;
+    boolean payment = change == null || !change.isTombstone();
     boolean undone = false;
-    boolean isDeleted = false;
-    for (Standing standing : isOld ? List.<Standing>of() : standings) {
+    if (isPlain) feed.see(row);
+    for (Standing standing : isPlain ? standings : List.<Standing>of()) {
       Says says = standing.of(row);
       if (says == Says.IGNORE) {
         return leave(LeftOut.OLD_IMAGE);
       }
-      payment &= says != Says.NONE && says != Says.DELETE;
-      corrects |= says == Says.UPDATE || says == Says.DELETE;
-      isDeleted |= says == Says.DELETE;
-      undone |= says == Says.NONE && !standing.saysPending(row);
+      if (says == Says.UPDATE || (says == Says.DELETE && !standing.isFlag())) {
+        throw refusal(row, layout.describeKeyless(standing.field));
+      }
+      payment &= says == Says.PAYMENT;
+      undone |= says == Says.DELETE || (says == Says.NONE && !standing.saysPending(row));
     }
     boolean credit = profile.minus() == Minus.DEBIT ? sign > 0 : readsMarks && isCredit(row);
     if (credit && profile.skip().contains(Skip.CREDITS)) {
       return leave(LeftOut.CREDIT);
     }
-    boolean named = layout.has(Column.TRANSACTION_ID);
-    if (corrects && !named) {
-      throw refusal(
-          row,
-          "this updates or deletes a row, but no column says which. Name the one with its id: "
-              + medium.declare("columns", Column.TRANSACTION_ID, "NAME"));
-    }
-    if (named && feed.order.by() == FeedOrder.By.NET) {
-      // What a commit leaves standing beats its delete, even if the two come apart.
-      boolean removes = isOld || change == Change.DELETE;
-      corrects =
-          !removes || (isOld && feed.order.hasRowVersions) || version(row) == Facts.NO_VERSION;
-    }
     // A payment is pending before it is booked, so only a version can put such a row after that.
-    if (corrects && !payment && version(row) == Facts.NO_VERSION) {
-      // If it overwrites a payment, a delete says so. And a flag shows a deleted row's last state.
-      boolean isNewRow = change == Change.INSERT && !isDeleted && !undone;
-      boolean isFlagged = change == Change.NONE && isDeleted && unpaid(row) == Facts.PENDING;
-      if ((isNewRow && feed.order.by() == FeedOrder.By.NET) || isFlagged) corrects = false;
-    }
-    if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
+    if (isPlain && !payment && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
       return leave(LeftOut.NO_PAYMENT);
     }
     boolean swapped = credit && swapsCredits();
+    boolean named = layout.has(Column.TRANSACTION_ID) && (isPlain || !lacksId(row));
     if (named && !(swapped ? ownsTo : ownsFrom) && lacksId(row)) {
       if (departed.isEmpty()
           || !departed.contains(bank(row, swapped ? Column.TO_BANK : Column.FROM_BANK))) {
         return leave(LeftOut.NAMELESS_MIRROR);
       }
-      // Only an id can say which receipt is updated or deleted.
-      named = !payment || change == Change.UPDATE;
+      named = false;
     }
     int day = day(row);
     if (day == Facts.UNDATED && needsDay()) {
-      if (!payment && !corrects) {
+      if (!payment) {
         return leave(LeftOut.NO_PAYMENT);
       }
       throw refusal(
@@ -268,70 +260,32 @@ public final class Meaning {
               + " its column with "
               + medium.declare("columns", Column.BOOKING_DATE, "NAME"));
     }
-    if (isBeforeChangeover(day) && !mayCorrectEarlierRow(row, corrects)) {
+    if (isBeforeChangeover(day) && !mayCorrectEarlierRow(row)) {
       return leave(LeftOut.BEFORE_CHANGEOVER);
     }
+    if (isPlain || payment) watch(row, sign);
+    return new Facts(
+        named ? id(row, layout.field(Column.TRANSACTION_ID)) : "",
+        day,
+        isPlain ? version(row) : versionOfChange(row),
+        payment,
+        swapped,
+        isNegated(row, sign, credit),
+        credit
+            || (profile.credits() == Credits.PAYMENTS
+                && layout.has(Column.DIRECTION)
+                && direction(row) == Direction.CREDIT),
+        change);
+  }
+
+  private void watch(Row row, int sign) {
     creditWatches.removeIf(watch -> !watch.see(row));
     statusWatches.removeIf(watch -> !watch.see(row));
     currencyColumns.see(row, sign);
-    Facts facts =
-        new Facts(
-            named ? id(row) : "",
-            day,
-            version(row),
-            payment,
-            corrects,
-            swapped,
-            isNegated(row, sign, credit),
-            credit
-                || (profile.credits() == Credits.PAYMENTS
-                    && layout.has(Column.DIRECTION)
-                    && direction(row) == Direction.CREDIT),
-            change,
-            payment || isOld ? 0 : unpaid(row),
-            medium == Medium.FILE || alone || feed.order.by() == FeedOrder.By.UNKNOWN
-                ? feed.order.position(row)
-                : null);
-    leftOut = LeftOut.OLD_IMAGE;
-    return medium == Medium.FILE || alone || !named
-        ? facts
-        : feed.inBatch(row, facts, () -> nameBesideId(row, facts, sign));
-  }
-
-  /**
-   * Of a row that {@link #read} has seen: a check of the words that say it is no payment, which is
-   * stored. It is 0 if there are none, and {@link Facts#PENDING} if they only say "pending".
-   */
-  public int unpaid(Row row) {
-    int check = 0;
-    boolean pending = false;
-    for (Standing standing : standings) {
-      if (standing.of(row) != Says.NONE) continue;
-      if (standing.saysTheWordPending(row)) {
-        pending = true;
-      } else {
-        check += 2 * standing.wordOf(row).hashCode() + 1;
-      }
-    }
-    return check == 0 && pending ? Facts.PENDING : check;
-  }
-
-  public FeedOrder order() {
-    return feed.order;
   }
 
   private boolean needsDay() {
     return profile.changeover() != null || profile.idScope().contains(Scope.DAY);
-  }
-
-  private String nameBesideId(Row row, Facts facts, int sign) {
-    NameParts parts = NameParts.of(profile.idScope(), false, false);
-    return String.join(
-        " ",
-        bank(row, facts.swapped() ? Column.TO_BANK : Column.FROM_BANK),
-        String.valueOf((facts.negated() ? -sign : sign) < 0),
-        parts.day() ? String.valueOf(facts.day()) : "",
-        parts.payer() ? row.bare(layout.field(Column.FROM_ACCOUNT)) : "");
   }
 
   /**
@@ -355,15 +309,9 @@ public final class Meaning {
     return changeover != null && day < changeover.toEpochDay();
   }
 
-  private boolean mayCorrectEarlierRow(Row row, boolean corrects) {
+  private boolean mayCorrectEarlierRow(Row row) {
     return keepsCorrections
-        && !lacksId(row)
-        && (corrects || allCorrect || version(row) != Facts.NO_VERSION);
-  }
-
-  /** That of the row which {@link #read} saw last, even if it gave null. */
-  public Change lastChange() {
-    return lastChange;
+        && (changes != null || (!lacksId(row) && (allCorrect || version(row) != Facts.NO_VERSION)));
   }
 
   /** Why {@link #read} last gave null. */
@@ -440,8 +388,7 @@ public final class Meaning {
     return id.isEmpty() || (!profile.literalIds() && Ids.isPlaceholder(id));
   }
 
-  private String id(Row row) {
-    int field = layout.field(Column.TRANSACTION_ID);
+  private String id(Row row, int field) {
     String id = profile.literalIds() ? row.bare(field) : Ids.unguarded(row.bare(field));
     byte[] bytes = id.getBytes(UTF_8);
     Doubt doubt = profile.literalIds() ? null : Ids.doubt(bytes, 0, bytes.length);
@@ -458,12 +405,15 @@ public final class Meaning {
     if (problem != null) {
       throw refusal(
           row,
-          "the id %s in column %s %s, name another column, or do without ids: %s"
+          "the id %s in column %s %s, %s"
               .formatted(
                   show(id),
                   show(name(field)),
                   problem,
-                  medium.declare("columns", Column.TRANSACTION_ID, "")));
+                  changes != null && changes.uses(field)
+                      ? "or declare another key: " + medium.declare("row_key", "NAME")
+                      : "name another column, or do without ids: "
+                          + medium.declare("columns", Column.TRANSACTION_ID, "")));
     }
     return id;
   }
@@ -498,6 +448,15 @@ public final class Meaning {
     }
     days.put(text, day);
     return day;
+  }
+
+  /** It is only held against a plain row's, which has no wider one. */
+  private long versionOfChange(Row row) {
+    String text = row.bare(layout.field(Column.VERSION)).strip();
+    Sequence version = text.isEmpty() ? null : Sequence.read(text, false, times);
+    return version == null || version.high() != 0 || version.low() < 0
+        ? Facts.NO_VERSION
+        : version.low();
   }
 
   /** A time counts in microseconds. */

@@ -54,7 +54,7 @@ public final class NestedFields {
   }
 
   private String nameOf(Column column) {
-    return layout.header().get(layout.field(column));
+    return layout.isWhole() ? layout.header().get(layout.field(column)) : "";
   }
 
   private static String holderOf(String path) {

@@ -1,5 +1,6 @@
 package org.crosscut.ledger.rows;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
@@ -27,6 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param columns the source's name for each column; an empty name says that there is none
  * @param idScope within what its ids are unique, if not within the payer's bank
+ * @param rowKey the columns that name a row of its table. With any, each row is a {@link Change}.
+ * @param sequence of every change in one export. It is never stored.
  * @param dateFormat a {@link java.time.format.DateTimeFormatter} pattern for its booking dates
  * @param statuses what each status, flag or operation says, by VALUE or by COLUMN:VALUE
  * @param credits what a row that is marked as a credit stands for
@@ -45,6 +48,8 @@ import tools.jackson.databind.node.ObjectNode;
 public record Profile(
     Map<Column, String> columns,
     Set<Scope> idScope,
+    @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) Set<String> rowKey,
+    @Nullable Long sequence,
     @Nullable String dateFormat,
     Map<String, Says> statuses,
     @Nullable Credits credits,
@@ -71,8 +76,8 @@ public record Profile(
   /** Declares nothing, so only Crosscut's own names and plain values are understood. */
   public static final Profile NONE =
       new Profile(
-          Map.of(), Set.of(), null, Map.of(), null, null, Map.of(), Map.of(), false, Set.of(), null,
-          Set.of(), false, null, null);
+          Map.of(), Set.of(), Set.of(), null, null, Map.of(), null, null, Map.of(), Map.of(), false,
+          Set.of(), null, Set.of(), false, null, null);
 
   /** What else a name consists of. */
   public enum Scope {
@@ -90,9 +95,9 @@ public record Profile(
     PAYMENT,
     /** No money has moved. */
     NONE,
-    /** It replaces the row that has its id. */
+    /** It replaces the row that has its key. */
     UPDATE,
-    /** It takes back the row that has its id. */
+    /** It takes back the row that has its key. */
     DELETE,
     /** It is no news, as the image from before an update is not. */
     IGNORE
@@ -146,12 +151,19 @@ public record Profile(
   public Profile {
     columns = sorted(columns);
     idScope = sorted(idScope);
+    rowKey = sorted(rowKey);
     statuses = sorted(statuses);
     bankNames = sorted(bankNames);
     ibanBanks = sorted(ibanBanks);
     disjointFrom = sorted(disjointFrom);
     skip = sorted(skip);
     outsiders |= skip.contains(Skip.OUTSIDERS);
+    if (rowKey.stream().anyMatch(name -> Row.simplify(name).isEmpty())) {
+      throw new IllegalArgumentException("a row_key is the names of one or more columns");
+    }
+    if (sequence != null && sequence < 0) {
+      throw new IllegalArgumentException("a sequence is 0 or more");
+    }
     if (dateFormat != null) {
       Times.formatter(dateFormat);
     }
@@ -221,6 +233,8 @@ public record Profile(
     return new Profile(
         both(columns, more.columns),
         more.idScope.isEmpty() ? idScope : more.idScope,
+        more.rowKey.isEmpty() ? rowKey : more.rowKey,
+        more.sequence == null ? sequence : more.sequence,
         more.dateFormat == null ? dateFormat : more.dateFormat,
         both(statuses, more.statuses),
         more.credits == null ? credits : more.credits,
@@ -248,11 +262,17 @@ public record Profile(
     return all;
   }
 
-  /** Only what a bank still needs once the rows have Crosscut's own columns and values. */
-  public Profile naming() {
+  /**
+   * Only what a bank still needs once the rows have Crosscut's own columns and values.
+   *
+   * @param key stands for its {@link #rowKey}
+   */
+  public Profile naming(Set<String> key) {
     return new Profile(
-        Map.of(),
+        key.isEmpty() ? Map.of() : Map.of(Column.OPERATION, "op"),
         idScope,
+        key,
+        null,
         null,
         Map.of(),
         null,
@@ -271,8 +291,8 @@ public record Profile(
   /** Only what says which bank is which. */
   public Profile ofBanks() {
     return new Profile(
-        Map.of(), Set.of(), null, Map.of(), null, null, bankNames, ibanBanks, false, Set.of(), null,
-        Set.of(), false, null, null);
+        Map.of(), Set.of(), Set.of(), null, null, Map.of(), null, null, bankNames, ibanBanks, false,
+        Set.of(), null, Set.of(), false, null, null);
   }
 
   /** Whether something is to be done with the rows that a column marks as credits. */

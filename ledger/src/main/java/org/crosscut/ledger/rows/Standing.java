@@ -57,9 +57,6 @@ final class Standing {
   private final boolean flagsPending;
   private final boolean isFlag;
 
-  /** Whether it is a flag that is set while a row is a payment. */
-  private final boolean mayBeCleared;
-
   /** Whether it holds the time at which a row was deleted. */
   private final boolean holdsTimes;
 
@@ -69,7 +66,7 @@ final class Standing {
   private final boolean mayMarkSides;
 
   private final Set<String> declared = new HashSet<>();
-  private final Map<String, Change> changes = new HashMap<>();
+  private final Map<String, Operation> changes = new HashMap<>();
   private final Map<String, Says> words = new HashMap<>();
 
   /**
@@ -90,7 +87,7 @@ final class Standing {
     Matcher flag = FLAG.matcher(simple);
     flagsPending = NOT_YET.test(simple);
     isFlag = column != Column.OPERATION && flag.matches();
-    mayBeCleared = isFlag && flag.group("paid") != null;
+
     holdsTimes = isFlag && flag.group("since") != null;
     isAlone = others.isEmpty();
     mayMarkSides =
@@ -166,13 +163,6 @@ final class Standing {
     return found;
   }
 
-  /** The simple names of a header's columns of operations. */
-  static List<String> operationsOf(Layout layout) {
-    return fieldsOf(layout, Column.OPERATION)
-        .mapToObj(field -> Row.simplify(layout.header().get(field)))
-        .toList();
-  }
-
   static IntStream fieldsOf(Layout layout, Column column) {
     Profile profile = layout.profile();
     boolean isStatus = column == Column.STATUS;
@@ -187,27 +177,27 @@ final class Standing {
 
   private void learnOperations(String simpleName) {
     learn("insert inserted create created +i", Says.PAYMENT);
-    learn("read snapshot refresh", Says.PAYMENT, Change.STATE);
+    learn("read snapshot refresh", Says.PAYMENT, Operation.STATE);
     learn("update updated update_postimage +u", Says.UPDATE);
-    learn("upsert", Says.UPDATE, Change.STATE);
+    learn("upsert", Says.UPDATE, Operation.STATE);
     learn("delete deleted -d", Says.DELETE);
-    learn("update_preimage beforeimage -u", Says.IGNORE, Change.OLD_IMAGE);
+    learn("update_preimage beforeimage -u", Says.IGNORE);
     if (name.equalsIgnoreCase("__$operation")) {
       learn("1", Says.DELETE);
       learn("2", Says.PAYMENT);
-      learn("3", Says.IGNORE, Change.OLD_IMAGE);
+      learn("3", Says.IGNORE);
       learn("4", Says.UPDATE);
     }
     // Under "operation", a statement's D and C are debits and credits.
     if (!simpleName.equals("operation")) {
       learn("c i", Says.PAYMENT);
-      learn("r", Says.PAYMENT, Change.STATE);
+      learn("r", Says.PAYMENT, Operation.STATE);
       learn("u", Says.UPDATE);
       learn("d", Says.DELETE);
     }
   }
 
-  private void learn(String values, Says says, Change change) {
+  private void learn(String values, Says says, Operation change) {
     learn(values, says);
     Stream.of(values.split(" ")).forEach(value -> changes.put(value, change));
   }
@@ -236,27 +226,14 @@ final class Standing {
     return value.strip().toLowerCase(Locale.ROOT);
   }
 
-  boolean mayMarkDebits() {
-    return mayMarkSides && !declared.contains("d");
-  }
-
   boolean mayBeEmpty() {
     return words.get("") == Says.PAYMENT;
   }
 
   /** Of a row that it calls no payment: whether that only means not yet. */
   boolean saysPending(Row row) {
-    return flagsPending || saysTheWordPending(row);
-  }
-
-  /** The same in so many words, which no table writes into a payment as it deletes it. */
-  boolean saysTheWordPending(Row row) {
-    String value = wordOf(row);
-    return value.equals("pending") || value.equals("pdng") || (flagsPending && !mayBeCleared);
-  }
-
-  String wordOf(Row row) {
-    return word(row.bare(field));
+    String value = word(row.bare(field));
+    return flagsPending || value.equals("pending") || value.equals("pdng");
   }
 
   /** Whether any of its values means that a row is no payment. */
@@ -282,13 +259,18 @@ final class Standing {
     return column == Column.OPERATION;
   }
 
-  Change changeOf(Row row) {
-    Change plain =
+  boolean isFlag() {
+    return isFlag;
+  }
+
+  Operation operationOf(Row row) {
+    Operation plain =
         switch (of(row)) {
-          case PAYMENT -> Change.INSERT;
-          case UPDATE -> Change.UPDATE;
-          case DELETE -> Change.DELETE;
-          case NONE, IGNORE -> Change.NONE;
+          case PAYMENT -> isOperation() ? Operation.INSERT : Operation.STATE;
+          case UPDATE -> Operation.UPDATE;
+          case DELETE -> Operation.DELETE;
+          case IGNORE -> Operation.IGNORE;
+          case NONE -> Operation.STATE;
         };
     return changes.getOrDefault(word(row.bare(field)), plain);
   }

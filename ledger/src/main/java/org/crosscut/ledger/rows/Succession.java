@@ -13,7 +13,7 @@ public enum Succession {
 
   /**
    * @param same whether both have the same accounts, amount, day and standing as a payment
-   * @param corrects whether the row is an update or a delete, or its sender has said to correct
+   * @param corrects whether its sender has said that it corrects
    */
   public static Succession of(boolean same, long knownVersion, long version, boolean corrects) {
     if (same) {

@@ -5,7 +5,10 @@
  * {@link org.crosscut.ledger.rows.Draft} helps to write. {@link org.crosscut.ledger.rows.Layout}
  * applies it to a header, and {@link org.crosscut.ledger.rows.Meaning} to each {@link
  * org.crosscut.ledger.rows.Row}, which gives its {@link org.crosscut.ledger.rows.Facts}. {@link
- * org.crosscut.ledger.rows.Succession} says what becomes of a row whose name is known.
+ * org.crosscut.ledger.rows.Succession} says what becomes of a row whose name is known. Under a row
+ * key, each row is a {@link org.crosscut.ledger.rows.Change}: {@code Feed} reads its {@link
+ * org.crosscut.ledger.rows.Operation}, and {@link org.crosscut.ledger.rows.ChangeColumns} its key
+ * and {@link org.crosscut.ledger.rows.Sequence}.
  *
  * <p>{@link org.crosscut.ledger.rows.RowShape} checks that fields were split as they were meant,
  * with {@link org.crosscut.ledger.rows.WrittenAmount} for what could be an amount, and {@link

@@ -1,0 +1,51 @@
+# Row keys
+
+## The problem
+
+Release 0.6 read a change stream with [the rules for ids](counting-by-name.md). A payment's name (its id, sign and payer's bank) stood in for its row's key, and arrival for its order.
+Neither is that. A table may have a pending and a booked row with one id, and an update may change the sign. Each miscount got a guess of its own, with 19 kinds of alias in the end, and fifteen known issues were left. In several, a payment vanished with exit 0.
+
+Versions alone did not help. With one id, on 0.6:
+
+| Changes | Outcome |
+|---|---|
+| A booked row, then a pending twin with a version | The payment vanished. Without versions it stayed. |
+| `__lsn` 30, then 20, in two batches | The older stood. |
+| Two updates with one version | Arrival decided. |
+
+## What was chosen
+
+[One rule](../docs/changes.md): a declared key, a sequence, and the row or a tombstone. The state is then a maximum, so no order, repeat, kill or restore matters, and one shuffling test covers every path.
+`ByRowKey` decides a batch, and `Latest` reduces a file in the same way, so that it is refused before anything is saved.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Whose are keys? | A source's | The bank's. Two tables' serial keys would meet. |
+| Where is the payment kept? | Under its key. Its id gets a *claim*, a copy that is in no sum. | Under its id, with a pointer from the key. Twins would need counts, and every change two look-ups in turn. With no claim, a snapshot that came after the stream would double it. |
+| Which column, if there are several? | The log's position | The row's `version`, as in 0.6. A delete does not raise that, so it would yield to its own row. |
+| Kafka's tombstone, which has no sequence | Deletes what its partition's record before it left | Its offset as the sequence: a file's changes would be in no order with it. The saved sequence: a connector that starts again would delete a later insert. |
+| A file for all banks | Every bank hears every key | Asking each bank where a row was. That depends on the order of loads. |
+| A site at level 3 | 503, also for a stream with no key, since none can be declared yet | Keeping 0.6's readers for the upgrade, which was the code to be rid of. A 400 would have feeds give batches up. |
+| A delete in a row's flag, with no key | A plain row that is no payment, so it needs a version or `Correct` | A change, which would refuse every export with an `is_deleted` column |
+
+SQL Server's `__$start_lsn` and `__$seqval` have 160 bits together. The second is used alone: it is the operation's own place in the log, and locks keep one row's in order.
+
+## Rows from before
+
+No data is converted. A change looks its id up as a plain name, and adopts what it finds. If the key is the id, that holds under either sign. Otherwise only an equal row is surely the same, and the rest is refused.
+A plain row has no position, so a change counts as newer unless versions say otherwise. Refusing there would stop every feed at its upgrade. Only an insert of an id that was changed since is refused.
+
+A wrong guess: the search for a key-only delete's mirror was first skipped at a bank with no plain rows on record. But mirrors are not on that record, so a bank that had only mirrors kept them.
+
+## Old entries
+
+The log holds batches, not verdicts, so `Siblings`, `AwaitedUpdates`, most of `Renames` and their branches must stay for replay. No reader can make such entries now, so their tests went.
+First, 0.6's own tests were run on the released jars with each ledger's steps recorded. `RecordedLogsTest` replays those 288 logs, and compares every reply, sum and saved value with what that release gave.
+
+The readers lost about 2,500 lines, and the rule added about as many. The estimate had been 400: it left out adoption, claims, Debezium's envelope and tombstones.
+
+## What stays
+
+- A false declaration still miscounts: a key that two rows share, or a sequence that a delete does not raise. A file says when deletes tie with rows. A batch only counts them as skipped, since an overwrite has the same bytes.
+- An update of the key itself needs a delete of the old one, as Debezium sends. Old images are ignored.
+- Old changes that come again under a new key of their batch, and have no `version`, set a row of 0.6 back until the later ones follow.
