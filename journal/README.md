@@ -12,6 +12,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | [Who owns an edge](ownership.md) | The payer's bank, so that the banks' graphs add up to the whole |
 | [The log's own core](own-core.md) | How a site's voters agree, and how that is simulated |
 | [Counting by name](counting-by-name.md) | That a sender names each transfer, and a ledger saves each name once |
+| [Row keys](row-keys.md) | One rule for change streams |
 | [Round control](round-control.md) | The state machines that take a round from request to publication |
 | [The engine](engine.md) | That a node computes in a child process |
 | [Pairs on disk](pairs-on-disk.md) | How a bank holds its graph in tiles |
@@ -41,7 +42,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | A bank's round | [Its work](bank-round.md), [cheaper](cheaper-share.md), [reading the ledger](reading-the-ledger.md), [spare memory](spare-memory.md), [ghosts](ghosts.md), [blocks](blocks.md), [the halo](halo-order.md), [names by slice](names-by-slice.md), [streamed names](streamed-names.md), [crossing traffic](crossing-traffic.md), [kept blocks](kept-blocks.md), [its start](start-of-a-round.md), [strips](strips.md) |
 | The sparsifier | [Its design](sparsifier.md), [its cost](sparsifier-cost.md), [a streamed sample](streamed-sample.md), [ripples](ripples.md), [a busy link](busy-link.md), [small communities](small-communities.md), [weak cuts and the measurement, streamed](streamed-cuts.md), [the sampler in columns](sampler-in-columns.md), [the upload under the sampler](upload-under-the-sampler.md), [cores](cores.md) |
 | The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the full size on 32 machines](thirty-two-machines.md), [smaller graphs beside 0.4](beside-the-last-release.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [refinement](refinement.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md), [a clear solve in three passes](three-passes.md) |
-| Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md) |
+| Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md), [notes as a list](notes-are-a-list.md) |
 | Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [backups](backups.md), [the audit log](audit-log.md), [Kubernetes](kubernetes.md) |
 | Testing | [Hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md), [an outside record](an-outside-record.md) |
 | Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [small batches](small-batches.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |

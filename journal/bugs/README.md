@@ -446,3 +446,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Watches showed unlike pairs of other banks, without limit (VB5)](watch-shows-unlike-pairs.md)
 - [Watches that reach a merchant slowed its bank](watches-times-a-merchant.md)
 - [Yen were saved as euros (G22)](yen-saved-as-euros.md)
+
+## Bugs of release 0.6
+
+- [Pages that were true and misled](pages-that-left-things-out.md)
