@@ -123,6 +123,20 @@ class SparsifierTest {
     assertTrue(repairs <= 8, repairs + " repairs");
   }
 
+  /** Every vector errs by the one rounding, so a search has converged as it begins. */
+  @Test
+  void aShareOfEqualPairsThatAllStayErrsByTheirRounding() {
+    for (int payers = 100; payers <= 500; payers += 50) {
+      int shop = payers;
+      EdgeList edges = new EdgeList();
+      IntStream.range(0, payers).forEach(payer -> edges.add(payer, shop, 10));
+      edges.add(1, 2, 10);
+      Banks.Merged merged = new Banks(shop + 1, edges, v -> v / shop).sparsify(0.5, 1, 1);
+      assertEquals(0, merged.repairs());
+      assertEquals(1 - WeightCode.round(10) / 10, merged.error(), 0.002);
+    }
+  }
+
   @Test
   void emptySharesAndIdleRanksAreHarmless() {
     EdgeList edges = new EdgeList();

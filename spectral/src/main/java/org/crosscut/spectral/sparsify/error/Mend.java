@@ -82,11 +82,12 @@ final class Mend {
 
   private boolean removes(Fault fault) {
     for (int moves = 0; ; moves++) {
-      Probe probe = Probe.after(fault.region, fault.side, fault.start, Searches.PROBE_STEPS);
-      boolean goesOn = probe.error() > ENOUGH * limit && moves < MOST_MOVES;
-      Patch move = goesOn ? move(fault, probe) : new Patch();
+      Probe.Witness found =
+          Probe.after(fault.region, fault.side, fault.start, Searches.PROBE_STEPS);
+      boolean goesOn = found.error() > ENOUGH * limit && moves < MOST_MOVES;
+      Patch move = goesOn ? move(fault, found) : new Patch();
       if (move.size() == 0) {
-        return probe.error() <= limit;
+        return found.error() <= limit;
       }
       fault.region.change(move.amounts());
       patch.add(move);
@@ -94,20 +95,20 @@ final class Mend {
   }
 
   /** Takes the steps that gain most, until the witness errs by no more than the aim. */
-  private Patch move(Fault fault, Probe probe) {
-    Excerpt rows = Excerpt.of(comparison, carriers(fault, probe.vector()));
+  private Patch move(Fault fault, Probe.Witness found) {
+    Excerpt rows = Excerpt.of(comparison, carriers(fault, found.vector()));
     Queue<Step> steps = new PriorityQueue<>(Comparator.comparingDouble(step -> -step.gain()));
     for (Long2DoubleMap.Entry entry : rows.exact().long2DoubleEntrySet()) {
       long pair = entry.getLongKey();
       double drop =
-          fault.region.valueAt(probe.vector(), Patch.low(pair))
-              - fault.region.valueAt(probe.vector(), Patch.high(pair));
+          fault.region.valueAt(found.vector(), Patch.low(pair))
+              - fault.region.valueAt(found.vector(), Patch.high(pair));
       float weight = patch.weight(pair, rows.kept(pair));
       next(pair, (float) entry.getDoubleValue(), weight, drop * drop, fault.side)
           .ifPresent(steps::add);
     }
     Patch move = new Patch();
-    double error = probe.error();
+    double error = found.error();
     while (error > AIM * limit && !steps.isEmpty()) {
       Step step = steps.remove();
       error -= step.gain();

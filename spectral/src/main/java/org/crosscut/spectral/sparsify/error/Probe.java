@@ -11,6 +11,14 @@ import org.crosscut.base.Hoist;
  * nothing. What it finds is a witness, and so never an overestimate.
  */
 final class Probe {
+  /** The products that steps carry along may come to misstate a vector's error by this much. */
+  private static final double MOST_DRIFT = 1e-3;
+
+  /**
+   * @param vector by place in the region. Its exact energy is about one.
+   */
+  record Witness(float[] vector, double error) {}
+
   /** A vector with its products with G and with the error H - G. */
   private record Image(float[] x, float[] exact, float[] error) {
     Image(int length) {
@@ -26,7 +34,7 @@ final class Probe {
   private final Image momentum;
   private final Image trial;
 
-  private Probe(Region region, int side) {
+  private Probe(Region region, int side, IntToDoubleFunction start) {
     this.region = region;
     this.side = side;
     this.diagonal = region.exact().diagonal();
@@ -34,16 +42,20 @@ final class Probe {
     this.best = new Image(diagonal.length);
     this.momentum = new Image(diagonal.length);
     this.trial = new Image(diagonal.length);
+    int[] vertices = region.vertices();
+    for (int i = 0; i < vertices.length; i++) {
+      trial.x[i] = (float) start.applyAsDouble(vertices[i]);
+    }
   }
 
   /** {@code start} is by vertex of the share. */
   static Finding search(Region region, int side, IntToDoubleFunction start, int steps) {
-    Probe probe = after(region, side, start, steps);
+    Witness found = after(region, side, start, steps);
     int[] vertices = region.vertices();
-    double[] energy = region.exact().energy(probe.best.x);
+    double[] energy = region.exact().energy(found.vector);
     return new Finding(
         side,
-        probe.error(),
+        found.error,
         part -> {
           for (int i = 0; i < vertices.length; i++) {
             part.is(vertices[i], energy[i]);
@@ -52,25 +64,32 @@ final class Probe {
   }
 
   /** The same search, for a caller that needs its vector. */
-  static Probe after(Region region, int side, IntToDoubleFunction start, int steps) {
-    Probe probe = new Probe(region, side);
-    int[] vertices = region.vertices();
-    for (int i = 0; i < vertices.length; i++) {
-      probe.trial.x[i] = (float) start.applyAsDouble(vertices[i]);
-    }
+  static Witness after(Region region, int side, IntToDoubleFunction start, int steps) {
+    Probe probe = new Probe(region, side, start);
     for (int step = 0; step < steps; step++) {
       probe.step();
     }
-    return probe;
+    Witness last = probe.witness();
+    double believed = Math.max(0, Comparison.sign(side) * probe.ritz.ratio());
+    if (Math.abs(last.error - believed) <= MOST_DRIFT) {
+      return last;
+    }
+    // Once a search has converged it steps along rounding noise, which can lead it anywhere.
+    Witness worst = new Witness(last.vector, Double.isNaN(believed) ? believed : last.error);
+    probe = new Probe(region, side, start);
+    for (int step = 0; step < steps; step++) {
+      probe.step();
+      Witness next = probe.witness();
+      worst = next.error > worst.error ? next : worst;
+    }
+    return worst;
   }
 
-  double error() {
-    return Math.max(0, Comparison.sign(side) * ritz.ratio());
-  }
-
-  /** By place in the region. Its exact energy is one. */
-  float[] vector() {
-    return best.x;
+  /** The best vector so far, with its error worked out anew. */
+  private Witness witness() {
+    double exact = region.exact().total(best.x);
+    double ratio = exact == 0 ? 0 : region.kept().total(best.x) / exact - 1;
+    return new Witness(best.x.clone(), Math.max(0, Comparison.sign(side) * ratio));
   }
 
   /** Moves to the best mix, and makes the preconditioned residual the next trial. */

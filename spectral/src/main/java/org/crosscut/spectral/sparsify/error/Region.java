@@ -52,6 +52,14 @@ final class Region implements Scan {
       return diagonal;
     }
 
+    double total(float[] x) {
+      double total = 0;
+      for (double part : energy(x)) {
+        total += part;
+      }
+      return total;
+    }
+
     /** Each vertex's part of a vector's energy. */
     double[] energy(float[] x) {
       double[] energy = new double[x.length];
