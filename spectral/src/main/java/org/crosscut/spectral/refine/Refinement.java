@@ -109,6 +109,11 @@ public final class Refinement {
     return inside >= FIRM_SHARE * all;
   }
 
+  /** Whether it stays for as long as it has. */
+  public static boolean isSettled(double inside, double all) {
+    return inside >= Judge.SETTLED_SHARE * all;
+  }
+
   /** Only a vertex with more neighbours than this can be one of the {@link Processors}. */
   public static double busyFrom(double meanNeighbours) {
     return Math.max(Holds.PAYERS_OF_PROCESSOR, BUSY_IN_MEAN_DEGREES * meanNeighbours);
@@ -168,6 +173,7 @@ public final class Refinement {
     toggleQuiet(processors);
     long firstMoves = 0;
     for (int sweep = 0; sweep < sweeps; sweep++) {
+      source.beginSweep(label);
       long moves = 0;
       for (int turn = 0; turn < TURNS; turn++) {
         long[] due = Marks.half(open, source.first(), Hashing.mix(seed, sweep), turn);

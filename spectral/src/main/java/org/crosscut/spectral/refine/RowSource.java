@@ -25,6 +25,12 @@ public interface RowSource {
   /** Tells the other ranks the labels of these vertices, which this one moved. Collective. */
   void share(int[] label, int[] moved);
 
+  /**
+   * Comes before each sweep. A source may leave out the rows that are {@linkplain
+   * Refinement#isSettled settled} under these labels, and may then have other parts. Collective.
+   */
+  default void beginSweep(int[] label) {}
+
   /** Added to a vertex's number, this makes one that does not depend on the team. */
   default int first() {
     return 0;

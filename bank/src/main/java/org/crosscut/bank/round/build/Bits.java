@@ -26,6 +26,11 @@ public final class Bits {
     var _ = (long) WORDS.getAndBitwiseOr(bits, number >>> 6, 1L << number);
   }
 
+  /** The same for some bits of the word that has this number. */
+  public static void addWord(long[] bits, int number, long word) {
+    var _ = (long) WORDS.getAndBitwiseOr(bits, number >>> 6, word);
+  }
+
   /** The places of those of the first numbers that are in the set. It takes no branch on a bit. */
   public static int[] placesOfMembers(long[] bits, int[] numbers, int count) {
     int[] places = new int[STRETCH];

@@ -1,38 +1,52 @@
 package org.crosscut.bank.round.close;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.RowBatch;
-import org.crosscut.bank.round.build.RowFile;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.base.files.MemorySpill;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
-import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.Tile;
-import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.refine.RowSource;
 
 /**
- * The rows of the few own accounts that refinement may look at. One pass over the share finds them,
- * and copies them to a file of their own, which serves all its turns.
+ * The rows of the own accounts that refinement may look at. One pass of a {@link Sieve} over the
+ * share finds them, and copies them to a file of their own, which serves all its turns.
+ *
+ * <p>Most are {@linkplain Refinement#isSettled settled}, and stay so unless a neighbour leaves
+ * their cluster. Those rows <em>sleep</em> until the sweep after that. See journal/the-close.md.
  */
 final class OpenRows implements RowSource, AutoCloseable {
   private static final int BATCH_PAIRS = 1 << 15;
 
+  /** Some rows, with the labels that the hub gave them. Their {@link Sieve#entry}s are stored. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Batch(int[] accounts, RowFile.Stored stored) {}
+  private record Batch(int[] accounts, int[] labels, int[] start, long offset) {}
+
+  private record OfTile(List<Batch> awake, List<Batch> asleep) {}
 
   private final Pairs pairs;
-  private final RowFile file = new RowFile();
-  private final List<Batch> batches = new ArrayList<>();
-  private final Pool<RowBatch> spares = new Pool<>(RowBatch::new);
+  private final MemorySpill file = new MemorySpill();
+  private final List<Batch> awake = new ArrayList<>();
+  private final List<Batch> asleep = new ArrayList<>();
+  private final Pool<Reader> readers = new Pool<>(Reader::new);
+
+  /** This rank's vertices whose labels have changed since the sweep began. */
+  private final IntArrayList changed = new IntArrayList();
+
+  private final long[] woken;
 
   // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
   final long[] open;
@@ -42,18 +56,54 @@ final class OpenRows implements RowSource, AutoCloseable {
     this.pairs = pairs;
     this.open = Bits.below(pairs.vertices());
     this.busy = Bits.below(pairs.vertices());
+    this.woken = Bits.below(pairs.own());
   }
 
   /** The pass, for labels by vertex. It replaces what an earlier one has found. */
   void find(int[] label, boolean wantsFirmIfBusy) {
-    batches.clear();
-    List<List<Batch>> byTile =
-        new ArrayList<>(Collections.nCopies(pairs.tiles().count(), List.of()));
-    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(wantsFirmIfBusy));
-    pairs.pass(tile -> {
-      byTile.set(tile.index(), sieves.lend(one -> one.sift(tile, label)));
-    });
-    byTile.forEach(batches::addAll);
+    List<OfTile> byTile =
+        new ArrayList<>(
+            Collections.nCopies(pairs.tiles().count(), new OfTile(List.of(), List.of())));
+    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, wantsFirmIfBusy, open, busy));
+    pairs.pass(tile ->
+        sieves.use(sieve -> {
+          sieve.sift(tile, label);
+          byTile.set(
+              tile.index(),
+              new OfTile(
+                  store(sieve, 0, sieve.awake(), label),
+                  store(sieve, sieve.awake(), sieve.rows(), label)));
+        }));
+    awake.clear();
+    asleep.clear();
+    byTile.forEach(tile -> awake.addAll(tile.awake));
+    byTile.forEach(tile -> asleep.addAll(tile.asleep));
+  }
+
+  private List<Batch> store(Sieve sieve, int from, int to, int[] label) {
+    List<Batch> stored = new ArrayList<>();
+    int[] start = sieve.start();
+    for (int first = from, end = from; first < to; first = end) {
+      while (end < to && start[end] - start[first] < BATCH_PAIRS) end++;
+      int[] accounts = Arrays.copyOfRange(sieve.accounts(), first, end);
+      int[] starts = Arrays.copyOfRange(start, first, end + 1);
+      stored.add(store(accounts, Tables.select(label, accounts), starts, sieve.entries()));
+    }
+    return stored;
+  }
+
+  /** Takes over the starts, which are places in the entries. */
+  private Batch store(int[] accounts, int[] labels, int[] start, long[] entries) {
+    int first = start[0];
+    for (int row = 0; row < start.length; row++) start[row] -= first;
+    MemorySegment bytes = slice(entries, first, start[accounts.length]);
+    long offset = file.reserve(bytes.byteSize());
+    file.write(offset, bytes);
+    return new Batch(accounts, labels, start, offset);
+  }
+
+  private static MemorySegment slice(long[] entries, long first, long count) {
+    return MemorySegment.ofArray(entries).asSlice(Long.BYTES * first, Long.BYTES * count);
   }
 
   @Override
@@ -63,25 +113,27 @@ final class OpenRows implements RowSource, AutoCloseable {
 
   @Override
   public int parts() {
-    return batches.size();
+    return awake.size();
   }
 
   @Override
   public void read(int part, long[] wanted, Sink sink) {
-    Batch batch = batches.get(part);
-    int[] chosen = Bits.placesOfMembers(wanted, batch.accounts, batch.accounts.length);
+    Batch batch = awake.get(part);
+    int[] chosen = choose(batch, wanted);
     if (chosen.length == 0) return;
-    var _ =
-        spares.lend(rows -> {
-          batch.stored.read(rows);
-          if (chosen.length < rows.rows) rows.select(rows, chosen);
-          sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
-          return part;
-        });
+    readers.use(reader -> {
+      RowBatch rows = reader.read(batch, chosen);
+      sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
+    });
+  }
+
+  private static int[] choose(Batch batch, long[] wanted) {
+    return Bits.placesOfMembers(wanted, batch.accounts, batch.accounts.length);
   }
 
   @Override
   public void share(int[] label, int[] moved) {
+    changed.addElements(changed.size(), moved);
     int[] vertices = Collectives.allGather(team(), moved);
     int[] labels = Collectives.allGather(team(), Tables.select(label, moved));
     for (int i = 0; i < vertices.length; i++) {
@@ -89,126 +141,91 @@ final class OpenRows implements RowSource, AutoCloseable {
     }
   }
 
+  /** Copies the rows that have lost a neighbour to those that are awake. */
+  @Override
+  public void beginSweep(int[] label) {
+    long[] gone = Bits.below(pairs.vertices());
+    changed.forEach(v -> Bits.add(gone, v));
+    changed.clear();
+    List<int[]> left = Parallel.map(awake.size(), i -> leftBehind(awake.get(i), gone, label));
+    long[] waking = Bits.below(pairs.own());
+    for (int v : Collectives.allGather(team(), Tables.join(left))) {
+      waking[v >>> 6] |= 1L << v & ~woken[v >>> 6];
+    }
+    Arrays.setAll(woken, word -> woken[word] | waking[word]);
+    Parallel.map(asleep.size(), i -> wake(asleep.get(i), waking)).forEach(awake::addAll);
+  }
+
+  /** The own neighbours of some of its rows, in the clusters where those rows began. */
+  private int[] leftBehind(Batch batch, long[] gone, int[] label) {
+    int[] chosen = choose(batch, gone);
+    IntArrayList left = new IntArrayList();
+    readers.use(reader -> {
+      RowBatch rows = reader.read(batch, chosen);
+      for (int row = 0; row < chosen.length; row++) {
+        for (int e = rows.start[row], was = batch.labels[chosen[row]]; e < rows.start[row + 1]; e++) {
+          if (rows.target[e] < pairs.own() && label[rows.target[e]] == was) {
+            left.add(rows.target[e]);
+          }
+        }
+      }
+    });
+    return left.toIntArray();
+  }
+
+  private List<Batch> wake(Batch batch, long[] waking) {
+    int[] chosen = choose(batch, waking);
+    if (chosen.length == 0) return List.of();
+    return readers.lend(reader -> {
+      int[] start = new int[chosen.length + 1];
+      long[] entries = reader.gather(batch, chosen, start);
+      int[] accounts = Tables.select(batch.accounts, chosen);
+      return List.of(store(accounts, Tables.select(batch.labels, chosen), start, entries));
+    });
+  }
+
   @Override
   public void close() {
     file.close();
   }
 
-  /** One thread's scratch space. Its arrays go by a vertex's place in the tile. */
-  private final class Sieve {
-    private final RowBatch ofTile = new RowBatch();
-    private final float[] pull = new float[Tile.CHUNK];
-    private final int[] chosen = new int[Tile.CHUNK];
-    private final boolean wantsFirmIfBusy;
+  /** One thread's scratch space. */
+  private final class Reader {
+    private final RowBatch rows = new RowBatch();
+    private long[] entries = {};
 
-    /** By how much the weight inside its cluster exceeds what would make it firm. */
-    private float[] margin = {};
-
-    /** Its pairs, and then where the next goes, or -1 if its row is not wanted. */
-    private int[] next = {};
-
-    Sieve(boolean wantsFirmIfBusy) {
-      this.wantsFirmIfBusy = wantsFirmIfBusy;
+    /** The entries of some rows, end to end. It fills their starts. */
+    long[] gather(Batch batch, int[] chosen, int[] start) {
+      if (chosen.length == 0) return entries;
+      int first = batch.start[chosen[0]];
+      int count = batch.start[chosen[chosen.length - 1] + 1] - first;
+      entries = LongArrays.grow(entries, count, 0);
+      file.read(batch.offset + (long) Long.BYTES * first, slice(entries, 0, count));
+      for (int row = 0; row < chosen.length; row++) {
+        int from = batch.start[chosen[row]];
+        int length = batch.start[chosen[row] + 1] - from;
+        System.arraycopy(entries, from - first, entries, start[row], length);
+        start[row + 1] = start[row] + length;
+      }
+      return entries;
     }
 
-    List<Batch> sift(Tile tile, int[] label) {
-      int vertices = tile.to() - tile.from();
-      if (next.length < vertices) {
-        next = new int[vertices];
-        margin = new float[vertices];
-      }
-      Arrays.fill(next, 0, vertices, 0);
-      Arrays.fill(margin, 0, vertices, 0);
-      while (tile.next()) {
-        if (!tile.isOfGhosts()) {
-          Columns.lookUp(tile.size(), label, tile.far, chosen);
-          weigh(tile.size(), tile.near, chosen, tile.weight, label, pull);
-        }
-        add(tile.size(), tile.near, tile.from());
-        if (tile.isInside()) add(tile.size(), tile.far, tile.from());
-      }
-      choose(tile.from(), tile.to());
-      for (tile.rewind(); ofTile.rows > 0 && tile.next(); ) {
-        copy(tile, tile.near, tile.far);
-        if (tile.isInside()) copy(tile, tile.far, tile.near);
-      }
-      return store();
+    RowBatch read(Batch batch, int[] chosen) {
+      rows.reserve(chosen.length, 0);
+      rows.rows = chosen.length;
+      long[] gathered = gather(batch, chosen, rows.start);
+      rows.reserve(0, rows.pairs());
+      for (int row = 0; row < chosen.length; row++) rows.account[row] = batch.accounts[chosen[row]];
+      split(rows.pairs(), gathered, rows.target, rows.weight);
+      return rows;
     }
 
-    private static void weigh(
-        int size, int[] near, int[] far, float[] weight, int[] label, float[] into) {
-      Hoist.arrays(near, far, weight, label, into);
-      for (int i = 0; i < size; i++) {
-        float inside = ClusterTotals.ifSame(label[near[i]], far[i], weight[i]);
-        into[i] = inside - (float) Refinement.FIRM_SHARE * weight[i];
+    private static void split(int size, long[] entries, int[] target, float[] weight) {
+      Hoist.arrays(entries, target, weight);
+      for (int e = 0; e < size; e++) {
+        target[e] = (int) (entries[e] >>> Integer.SIZE);
+        weight[e] = Float.intBitsToFloat((int) entries[e]);
       }
-    }
-
-    private void add(int size, int[] end, int from) {
-      float[] parts = pull;
-      float[] sums = margin;
-      int[] counts = next;
-      Hoist.arrays(end, parts, sums, counts);
-      for (int i = 0; i < size; i++) {
-        int place = end[i] - from;
-        sums[place] += parts[i];
-        counts[place]++;
-      }
-    }
-
-    /** Lays out the wanted rows. */
-    private void choose(int from, int to) {
-      int busyFrom = (int) Refinement.busyFrom(2.0 * pairs.count() / pairs.vertices());
-      boolean areOwn = from < pairs.own();
-      int always = areOwn && !wantsFirmIfBusy ? Integer.MAX_VALUE : busyFrom;
-      ofTile.rows = 0;
-      for (int v = from; v < to; v++) {
-        int length = next[v - from];
-        boolean isOpen = areOwn && margin[v - from] < 0;
-        next[v - from] = -1;
-        if (isOpen || length > always) {
-          if (isOpen) Bits.add(open, v);
-          if (length > busyFrom) Bits.add(busy, v);
-          next[v - from] = ofTile.pairs();
-          ofTile.reserve(ofTile.rows + 1, 0);
-          ofTile.account[ofTile.rows++] = v;
-          ofTile.start[ofTile.rows] = next[v - from] + length;
-        }
-      }
-      ofTile.reserve(0, ofTile.pairs());
-    }
-
-    private void copy(Tile tile, int[] end, int[] other) {
-      int from = tile.from();
-      int[] places = next;
-      int[] entries = chosen;
-      Hoist.arrays(end, other, places, entries);
-      int count = 0;
-      for (int i = 0, size = tile.size(); i < size; i++) {
-        entries[count] = i;
-        count += ~places[end[i] - from] >>> 31;
-      }
-      int[] targets = ofTile.target;
-      float[] weights = ofTile.weight;
-      float[] weight = tile.weight;
-      Hoist.arrays(targets, weights, weight);
-      for (int i = 0; i < count; i++) {
-        int entry = entries[i];
-        int pair = places[end[entry] - from]++;
-        targets[pair] = other[entry];
-        weights[pair] = weight[entry];
-      }
-    }
-
-    private List<Batch> store() {
-      List<Batch> stored = new ArrayList<>();
-      for (int first = 0, end = 0; first < ofTile.rows; first = end) {
-        while (end < ofTile.rows && ofTile.start[end] - ofTile.start[first] < BATCH_PAIRS) end++;
-        stored.add(
-            new Batch(
-                Arrays.copyOfRange(ofTile.account, first, end), file.append(ofTile, first, end)));
-      }
-      return stored;
     }
   }
 }

@@ -1,5 +1,9 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Collectives;
+import java.util.stream.IntStream;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -37,6 +41,42 @@ class OpenRowsTest {
       assertEquals(Map.of(STRAY, 2), lengths(rows, rows.open));
       assertEquals(Map.of(SHOP, OWN - 1, GHOST, OWN - 1), lengths(rows, rows.busy));
     }
+  }
+
+  /** Account 1 has two thirds of its weight with 0, which is mostly tied to another cluster. */
+  @Test
+  void aSettledRowSleepsUntilANeighbourLeavesItsCluster() {
+    EdgeList edges = new EdgeList();
+    edges.add(0, 1, 2);
+    edges.add(0, 2, 20);
+    edges.add(1, 2, 1);
+    edges.add(2, 3, 100);
+    LocalTeams.run(
+        2,
+        team -> {
+          int[] label = {0, 0, 1, 1};
+          List<EdgeList> given = team.rank() == 0 ? List.of(edges) : List.of();
+          try (Pairs pairs = Graphs.pairsOf(team, 4, 4, 1, given);
+              OpenRows rows = new OpenRows(pairs)) {
+            rows.find(label, false);
+            rows.beginSweep(label);
+            assertArrayEquals(new int[] {0}, awake(rows));
+            for (int sweep = 0; sweep < 2; sweep++) {
+              int[] moved = lengths(rows, rows.open).containsKey(0) ? new int[] {0} : new int[0];
+              for (int v : moved) label[v] = 1;
+              rows.share(label, moved);
+              rows.beginSweep(label);
+              assertArrayEquals(new int[] {0, 1}, awake(rows));
+              assertEquals(2, lengths(rows, rows.open).getOrDefault(1, 2));
+            }
+          }
+          return true;
+        });
+  }
+
+  private static int[] awake(OpenRows rows) {
+    int[] own = lengths(rows, rows.open).keySet().stream().mapToInt(v -> v).toArray();
+    return IntStream.of(Collectives.allGather(rows.team(), own)).sorted().toArray();
   }
 
   private static Map<Integer, Integer> lengths(OpenRows rows, long[] wanted) {
