@@ -15,7 +15,7 @@ So the bank scales all such weights alike, to keep their total. They stay 19% ap
 From level 4 the bank rounds such a sum like a pair's weight, and tells the hub which cuts those are. The hub lets that part of a cut stand for any weight that rounds to it, and holds the rest as before.
 Without that, a round at ε = 0.1 could be refused for the rounding alone. Guessing the coarse cuts from their values would have needed no new format, but would have widened one sound sum in 24.
 
-The price falls on small graphs. A conductance is off by up to 9% of the share that such pairs have in the cut, so by 9% where one payment joins two clusters. `verify` allows for that, and a check that demands 1% fails there.
+The price falls on small graphs. A conductance is off by up to 9% of the share that such pairs have in the cut, so by 9% where one payment joins two clusters. I first let `verify` allow for that, but a ring with one outside payment is ordinary, and a check that demands 1% failed. So the bank stores the difference with its labels and serves it to its own readers, as it does its cut's exact amount, and `export` adds it back. The tables that sites serve, and an export without that bank's token, keep the coarse sum.
 Where the pair is a small part of the cluster's sum, banks could hide it from the hub by masks that cancel. That takes another message between them, and was not built.
 
 **Test.** `DisclosureTest.anIslandOfOnePairShowsOnlyACoarseWeight`, `soDoesACutOfOnePair` and `soDoesTheInsideOfAClusterOfOnePair`.

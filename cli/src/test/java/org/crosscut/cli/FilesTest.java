@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -263,6 +264,23 @@ class FilesTest {
     assumeTrue(Files.isWritable(full));
     assertThrows(
         UncheckedIOException.class, () -> client.site("east").download("/v1/status", full));
+  }
+
+  @Test
+  @Order(5)
+  void anExportUndoesTheRoundingOfABanksLonePair() throws IOException {
+    Stream<String> star = IntStream.range(0, 40).mapToObj(i -> "east,s" + i + ",east,shop,1");
+    String[] rows =
+        Stream.concat(star, Stream.of("west,lone,east,shop,1100", "west,p,west,q,1"))
+            .toArray(String[]::new);
+    succeed("ingest", cluster, write("star.csv", "", rows));
+    succeed("round", cluster, "--k", 1);
+    Request first = Request.get("/v1/clusterings/latest/clusters/0");
+    double served = client.site("east").send(first).orFail().json().path("volume").asDouble();
+    assertEquals(2 * (40 + 1024), served, 3);
+    succeed("export", cluster, "--out", scratch.resolve("out"));
+    String exported = Files.readAllLines(scratch.resolve("out/clusters.csv")).get(1);
+    assertEquals(2 * (40 + 1100), Double.parseDouble(exported.split(",", -1)[3]), 3);
   }
 
   private Path write(String name, String moreColumns, String... rows) throws IOException {

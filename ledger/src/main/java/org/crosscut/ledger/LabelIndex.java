@@ -37,6 +37,7 @@ public final class LabelIndex {
    * The bytes depend neither on the members' order nor on their numbers.
    *
    * @param files the content names of each part's names and then its labels, part by part
+   * @param roundings empty below level 4
    * @param checksums by which the next round tells whose payments have changed; may be empty
    * @param ringMemory the members of earlier rings, for the next round; may be empty
    */
@@ -45,6 +46,7 @@ public final class LabelIndex {
       int accounts,
       List<String> files,
       Rings all,
+      List<LabelTable.Rounding> roundings,
       byte[] checksums,
       byte[] ringMemory) {
     Map<Integer, Ring> rings = byCandidate(all);
@@ -58,12 +60,15 @@ public final class LabelIndex {
     }
     out.writeVarLong(round).writeVarInt(accounts).writeVarInt(LabelPart.buckets(accounts));
     out.writeInts(new IntArrayList(rings.keySet()).toIntArray());
+    if (!roundings.isEmpty()) out.writeVarInt(roundings.size());
+    roundings.forEach(
+        one -> out.writeVarInt(one.cluster()).writeDouble(one.volume()).writeDouble(one.cut()));
     files.forEach(out::writeString);
     ends.add(out.size());
     byte[] blocks = out.toArray();
     List<BlockFile.Index> index = List.of(BlockFile.Index.of(blocks, ends.toIntArray()));
-    return Packed.join(
-        blocks, BlockFile.ending(LabelTable.FORMAT, LabelTable.INDEX_VERSION, index));
+    int version = roundings.isEmpty() ? LabelTable.UNROUNDED_VERSION : LabelTable.INDEX_VERSION;
+    return Packed.join(blocks, BlockFile.ending(LabelTable.FORMAT, version, index));
   }
 
   private static Map<Integer, Ring> byCandidate(Rings all) {

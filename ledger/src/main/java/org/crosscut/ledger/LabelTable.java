@@ -39,17 +39,19 @@ import org.jspecify.annotations.Nullable;
  * Index      = Checksums RingMemory {@link Ring}{candidates} Header   one block each
  * NamesFile  = Names{buckets / parts}
  * LabelsFile = Labels{buckets / parts}
- * Header     = round:varint size:varint buckets:varint candidates:ints Part*   ascending
+ * Header     = round:varint size:varint buckets:varint candidates:ints Roundings Part*
+ * Roundings  = count:varint (cluster:varint volume:f64 cut:f64){count}
  * Part       = namesFile:string labelsFile:string       their SHA-256s
  * Names      = {@link NameBlock}                              the buckets are equal ranges of {@link #hash}
  * Labels     = Label*                                   one for each of the bucket's names
  * Label      = cluster:varint candidatePlusOne:varint
  * </pre>
  *
- * <p>The index has version 5, and the parts 4. An index of version 4 has no ring memory and no
- * packed names, and may have no checksums. Earlier versions are one file, whose header has no
- * parts. Version 3 is {@code Names{buckets} Labels{buckets} Ring{candidates} Header}. Version 2 is
- * {@code Header Bucket{buckets} Ring{candidates}}, where a bucket has each name and then its label.
+ * <p>The index has version 6, or 5 if it has no roundings, and the parts 4. An index of version 4
+ * has no ring memory and no packed names, and may have no checksums. Earlier versions are one file,
+ * whose header has no parts. Version 3 is {@code Names{buckets} Labels{buckets} Ring{candidates}
+ * Header}. Version 2 is {@code Header Bucket{buckets} Ring{candidates}}, where a bucket has each
+ * name and then its label.
  *
  * <p>The order depends on the names alone, so a table gives away nothing about pseudonyms.
  */
@@ -59,7 +61,8 @@ public final class LabelTable {
   static final String FORMAT = "crosscut.labels";
   static final String NAMES_FORMAT = FORMAT + ".names";
   static final String LABELS_FORMAT = FORMAT + ".labels";
-  static final int INDEX_VERSION = 5;
+  static final int INDEX_VERSION = 6;
+  static final int UNROUNDED_VERSION = 5;
   static final int VERSION = 4;
   private static final int ONE_FILE_VERSION = 3;
   private static final int INTERLEAVED_VERSION = 2;
@@ -67,6 +70,10 @@ public final class LabelTable {
   /** An account's cluster, and its ring candidate or {@link #NO_CANDIDATE}. */
   public record Label(String account, int cluster, int candidate) {}
 
+  /** What a cluster's published sums lack because this bank has rounded a lone pair coarsely. */
+  public record Rounding(int cluster, double volume, double cut) {}
+
+  private final List<Rounding> roundings = new ArrayList<>();
   private final BlockFile blocks;
   private final int version;
   private final long round;
@@ -89,6 +96,9 @@ public final class LabelTable {
     size = header.readVarInt();
     buckets = header.readVarInt();
     candidates = header.readInts();
+    for (int count = version > UNROUNDED_VERSION ? header.readVarInt() : 0; count > 0; count--) {
+      roundings.add(new Rounding(header.readVarInt(), header.readDouble(), header.readDouble()));
+    }
     while (header.remaining() > 0) {
       parts.add(new BlockFile(NAMES_FORMAT, VERSION, files.apply(header.readString())));
       parts.add(new BlockFile(LABELS_FORMAT, VERSION, files.apply(header.readString())));
@@ -216,7 +226,12 @@ public final class LabelTable {
 
   /** Likewise. */
   public byte[] ringMemory() {
-    return version >= INDEX_VERSION ? blocks.block(1) : new byte[0];
+    return version >= UNROUNDED_VERSION ? blocks.block(1) : new byte[0];
+  }
+
+  /** Ascending by cluster. They never leave the bank's own readers. */
+  public List<Rounding> roundings() {
+    return List.copyOf(roundings);
   }
 
   /** Empty if the candidate has no member at this bank. */

@@ -69,6 +69,7 @@ class LabelTableTest {
             labels.size(),
             names,
             new LabelIndex.Rings(members, pairs, List.of()),
+            List.of(),
             new byte[0],
             new byte[0]));
     return files;

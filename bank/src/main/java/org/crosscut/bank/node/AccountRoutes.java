@@ -35,6 +35,8 @@ final class AccountRoutes {
       @Nullable Note watch,
       @Nullable List<Remark> notes) {}
 
+  private record Roundings(long clustering, boolean stale, List<LabelTable.Rounding> roundings) {}
+
   private final String bank;
   private final FileStore files;
   private final ServedClusterings servedClusterings;
@@ -58,6 +60,7 @@ final class AccountRoutes {
 
   void add(Api api) {
     api.get(ServedClusterings.PATH + "/labels", Api.ANALYSIS, Action.DOWNLOAD_LABELS, this::labels);
+    api.get(ServedClusterings.PATH + "/roundings", Api.ANALYSIS, this::roundings);
     api.get(
         ServedClusterings.PATH + "/accounts/{account}",
         Api.ANALYSIS,
@@ -82,6 +85,13 @@ final class AccountRoutes {
     int wanted = only.orElse(-1);
     IntPredicate clusters = cluster -> wanted < 0 || cluster == wanted;
     Api.csv(request, out -> tables.stream(name, table -> table.writeCsv(bank, clusters, out)));
+  }
+
+  private void roundings(Context request) {
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    List<LabelTable.Rounding> own =
+        tables.read(LabelTables.nameIn(picked.clustering()), LabelTable::roundings);
+    Api.json(request, new Roundings(picked.id(), picked.stale(), own));
   }
 
   private void account(Context request) {

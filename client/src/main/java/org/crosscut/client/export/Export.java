@@ -35,6 +35,7 @@ import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -160,6 +161,7 @@ public final class Export {
       NamedSparsifier.write(cluster, banks, id, draft, reporter);
     }
     PagedTable clusters = PagedTable.clusters(overview, id);
+    clusters.undoInPlace(Tasks.map(banks, this::roundings).stream().flatMap(List::stream).toList());
     PagedTable candidates = PagedTable.candidates(overview, id);
     clusters.write(csv(CLUSTERS));
     candidates.write(csv(CANDIDATES));
@@ -250,6 +252,14 @@ public final class Export {
               .formatted(bank));
     }
     return reply.orFail().json().path("total").asInt() > 0;
+  }
+
+  /** A bank of release 0.6 has none, and no such call. */
+  private List<JsonNode> roundings(String bank) {
+    Reply reply = cluster.site(bank).send(Request.get(pathOf("roundings")));
+    return reply.status() == HttpURLConnection.HTTP_NOT_FOUND
+        ? List.of()
+        : List.copyOf(reply.orFail().json().path("roundings").values());
   }
 
   private String pathOf(String table) {

@@ -15,7 +15,9 @@ import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
+import org.crosscut.protocol.outcome.ClusterTable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * All pages of one of a clustering's tables.
@@ -122,6 +124,25 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
         throw new Failure(site.site() + " ended the " + name + " early, at row " + rows.size());
       }
     }
+  }
+
+  /** Adds to a table of clusters what banks' coarse roundings have left out of its sums. */
+  void undoInPlace(List<JsonNode> roundings) {
+    if (roundings.isEmpty()) return;
+    for (JsonNode rounding : roundings) {
+      ObjectNode row = (ObjectNode) rows.get(rounding.path("cluster").asInt());
+      for (String sum : List.of("volume", "cut")) {
+        row.put(sum, row.path(sum).asDouble() + rounding.path(sum).asDouble());
+      }
+    }
+    double[] conductance = ClusterTable.conductances(numbers("volume"), numbers("cut"));
+    for (int id = 0; id < conductance.length; id++) {
+      ((ObjectNode) rows.get(id)).put("conductance", conductance[id]);
+    }
+  }
+
+  private double[] numbers(String column) {
+    return rows.stream().mapToDouble(row -> row.path(column).asDouble()).toArray();
   }
 
   /** How many of a bank's accounts the rows have in all. */

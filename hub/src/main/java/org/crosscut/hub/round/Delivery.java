@@ -89,7 +89,9 @@ final class Delivery implements Parts {
     }
     Feed.drain(
         sources,
-        admission::get,
+        () -> {
+          var _ = admission.get();
+        },
         arrived -> {
           Map<Boolean, List<Arrival>> areFirst =
               arrived.stream()

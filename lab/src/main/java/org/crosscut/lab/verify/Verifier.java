@@ -83,7 +83,7 @@ public final class Verifier {
       return;
     }
     ClusterScores scores = ClusterScores.of(whole.graph(), label);
-    checkClusterTable(scores, LonePairs.slack(whole, label, k, scores));
+    checkClusterTable(scores);
     Path sparsifier = out.resolve("sparsifier.csv");
     if (manifest.groupSize() > 1) {
       report.skip(
@@ -194,7 +194,7 @@ public final class Verifier {
         clustered.length);
   }
 
-  private void checkClusterTable(ClusterScores scores, double[] slack) {
+  private void checkClusterTable(ClusterScores scores) {
     double[] exact = scores.conductance();
     double[] error = new double[exact.length];
     Arrays.setAll(error, id -> scores.accounts()[id] == 0 ? 0 : Double.POSITIVE_INFINITY);
@@ -211,12 +211,9 @@ public final class Verifier {
           }
         });
     double worst = Arrays.stream(error).max().orElseThrow();
-    boolean areClose =
-        IntStream.range(0, error.length)
-            .allMatch(id -> error[id] <= (1 + CONDUCTANCE_TOLERANCE) * (1 + slack[id]) - 1);
     report.check(
         "cluster table",
-        areClose && wrongSizes[0] == 0,
+        worst <= CONDUCTANCE_TOLERANCE && wrongSizes[0] == 0,
         "conductance off by at most %.2f%%, %d sizes wrong",
         100 * worst,
         wrongSizes[0]);

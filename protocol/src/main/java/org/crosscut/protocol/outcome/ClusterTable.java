@@ -98,6 +98,12 @@ public final class ClusterTable extends AbstractList<Cluster> {
     return new ClusterTable(sums.size(), start, bank, accounts, volume, cut);
   }
 
+  /** Of all clusters and islands, by id. */
+  public static double[] conductances(double[] volume, double[] cut) {
+    return new ClusterTable(0, new int[volume.length + 1], new int[0], new int[0], volume, cut)
+        .stream().mapToDouble(Cluster::conductance).toArray();
+  }
+
   @Override
   public int size() {
     return volume.length;

@@ -22,6 +22,7 @@ import org.crosscut.base.Progress;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelIndex.Member;
+import org.crosscut.ledger.LabelTable;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.ClusterSums;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
 public record Closing(BuiltShare built, Post post, Voters voters, Progress progress, Brief brief) {
+  /** What the table's index has of the last passes. The rings are right at rank 0 only. */
+  private record Kept(LabelIndex.Rings rings, List<LabelTable.Rounding> roundings) {}
+
   /**
    * The labels are stored while the hub checks the sums. Collective.
    *
@@ -53,7 +57,7 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
       tellEarlier(earlier, table, activity.isQuiet());
       List<String> audit = post.spec().audit() ? storePseudonyms() : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
-      LabelIndex.Rings rings = refine(table, activity, nonMembers, RingMemory.decode(memory));
+      Kept kept = refine(table, activity, nonMembers, RingMemory.decode(memory));
       progress.stage("score at hub");
       List<String> files = table.awaitFiles();
       if (post.team().rank() > 0) {
@@ -61,7 +65,13 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
       }
       byte[] index =
           LabelIndex.encode(
-              post.spec().round(), post.map().rows(), files, rings, activity.checksums(), memory);
+              post.spec().round(),
+              post.map().rows(),
+              files,
+              kept.rings,
+              kept.roundings,
+              activity.checksums(),
+              memory);
       return Optional.of(new BankResult(index, files, List.of(), audit));
     }
   }
@@ -85,10 +95,9 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
 
   /**
    * From the hub's labels to the last sums. The ledger is searched as soon as the watchlist has
-   * come, and the clusters' ids, which come last, are awaited last. At rank 0, returns the bank's
-   * part of the rings.
+   * come, and the clusters' ids, which come last, are awaited last.
    */
-  private LabelIndex.Rings refine(
+  private Kept refine(
       TableDraft table, Activity activity, NonMembers nonMembers, RingMemory memory) {
     HubPost hub = new HubPost(post);
     try (Aside<RingEvidence> begun =
@@ -121,13 +130,13 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
         post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
         int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
         int[] idOfRow = Tables.select(ids, labels.byRow());
-        post.tellHub(
-            ClusterSums.TOPIC, () -> sums.ofClusters(post.spec(), ids, idOfRow).encode(ids.length));
-
+        ShareSums.OfClusters clusters = sums.ofClusters(post.spec(), ids, idOfRow);
+        post.tellHub(ClusterSums.TOPIC, () -> clusters.told().encode(ids.length));
         progress.stage("rings");
         List<Member> members = table.label(idOfRow, candidateOfRow(list));
         post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
-        return evidence.await().conclude(members, brief.incomeKey());
+        return new Kept(
+            evidence.await().conclude(members, brief.incomeKey()), clusters.roundings());
       }
     }
   }

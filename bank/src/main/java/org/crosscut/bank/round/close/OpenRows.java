@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.RowBatch;
 import org.crosscut.base.Hoist;
@@ -163,7 +162,9 @@ final class OpenRows implements RowSource, AutoCloseable {
     readers.use(reader -> {
       RowBatch rows = reader.read(batch, chosen);
       for (int row = 0; row < chosen.length; row++) {
-        for (int e = rows.start[row], was = batch.labels[chosen[row]]; e < rows.start[row + 1]; e++) {
+        for (int e = rows.start[row], was = batch.labels[chosen[row]];
+            e < rows.start[row + 1];
+            e++) {
           if (rows.target[e] < pairs.own() && label[rows.target[e]] == was) {
             left.add(rows.target[e]);
           }

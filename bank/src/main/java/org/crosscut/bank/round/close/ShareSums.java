@@ -3,6 +3,8 @@ package org.crosscut.bank.round.close;
 import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Pool;
@@ -12,6 +14,7 @@ import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.ledger.LabelTable.Rounding;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.TallySums;
@@ -129,8 +132,11 @@ final class ShareSums {
     }
   }
 
+  /** What the hub is told, and what the bank keeps to itself. */
+  record OfClusters(ClusterSums told, List<Rounding> roundings) {}
+
   /** {@code ids} gives each label's published id, and {@code idOfRow} each row's. */
-  ClusterSums ofClusters(RoundSpec spec, int[] ids, int[] idOfRow) {
+  OfClusters ofClusters(RoundSpec spec, int[] ids, int[] idOfRow) {
     int[] accounts = new int[ids.length];
     double[] inside = new double[ids.length];
     double[] cut = new double[ids.length];
@@ -144,10 +150,19 @@ final class ShareSums {
     blurInPlace(ofOnePair(ids, spec.k(), ids.length, 0), inside);
     // A hub at an earlier level would hold a coarse cut to the tolerance of a fine one.
     int clusters = spec.level() < Levels.FOURTH ? 0 : spec.k();
+    double[] fineInside = inside.clone();
+    double[] fineCut = cut.clone();
     for (int id : ofOnePair(ids, 0, clusters, 0)) blurInPlace(new int[] {id}, inside);
     int[] coarseCuts = ofOnePair(ids, 0, clusters, 1);
     for (int id : coarseCuts) blurInPlace(new int[] {id}, cut);
-    return ClusterSums.ofAll(accounts, inside, cut).withCoarseCuts(coarseCuts);
+    List<Rounding> roundings = new ArrayList<>();
+    for (int id = 0; id < clusters; id++) {
+      double ofInside = fineInside[id] - inside[id];
+      double ofCut = fineCut[id] - cut[id];
+      if (ofInside != 0 || ofCut != 0) roundings.add(new Rounding(id, 2 * ofInside + ofCut, ofCut));
+    }
+    return new OfClusters(
+        ClusterSums.ofAll(accounts, inside, cut).withCoarseCuts(coarseCuts), roundings);
   }
 
   /** The ids, ascending, of those of some labels whose inside (0) or cut (1) is a single pair. */

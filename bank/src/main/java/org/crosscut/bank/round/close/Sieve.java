@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.crosscut.bank.round.build.Bits;

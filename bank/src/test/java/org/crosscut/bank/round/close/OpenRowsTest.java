@@ -1,14 +1,14 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.bsp.LocalTeams;
-import org.crosscut.bsp.Collectives;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
