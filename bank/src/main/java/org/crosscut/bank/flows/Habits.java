@@ -62,12 +62,58 @@ final class Habits {
     long[] all = habits;
     Hoist.arrays(all, accounts, additions);
     for (int i = 0; i < size; i++) {
-      long habit = all[accounts[i]] + (additions[i] & ~ACTIVE) | additions[i] & ACTIVE;
-      long carries = habit & CARRIES;
-      long lowest = (carries >>> SUM_BITS - 1 | carries >>> PAIRS_BITS - 1) & LOWEST;
-      all[accounts[i]] = habit ^ carries | carries - lowest;
+      all[accounts[i]] = sum(all[accounts[i]], additions[i]);
     }
     all[all.length - 1] = 0;
+  }
+
+  private static long sum(long one, long other) {
+    long habit = one + (other & ~ACTIVE) | other & ACTIVE;
+    long carries = habit & CARRIES;
+    long lowest = (carries >>> SUM_BITS - 1 | carries >>> PAIRS_BITS - 1) & LOWEST;
+    return habit ^ carries | carries - lowest;
+  }
+
+  /** Joins the additions of each run of one account, and returns how many are left. */
+  static int joinRunsInPlace(int size, int[] accounts, long[] additions) {
+    Hoist.arrays(accounts, additions);
+    int last = -1;
+    int account = -1;
+    long sum = 0;
+    for (int i = 0; i < size; i++) {
+      int isNew = (account - accounts[i] | accounts[i] - account) >>> 31;
+      account = accounts[i];
+      sum = sum(sum & isNew - 1, additions[i]);
+      last += isNew;
+      accounts[last] = account;
+      additions[last] = sum;
+    }
+    return last + 1;
+  }
+
+  /**
+   * Leaves out the additions that would only make an active account active, which are most, and
+   * returns how many are left.
+   *
+   * @param isActive a bit for each account, which this sets. Threads may share it with no lock,
+   *     since a lost bit only lets a needless addition through.
+   */
+  static int keepNewsInPlace(int size, int[] accounts, long[] additions, int[] isActive) {
+    Hoist.arrays(accounts, additions, isActive);
+    int[] words = new int[size];
+    for (int i = 0; i < size; i++) words[i] = isActive[accounts[i] >>> 5];
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      int account = accounts[i];
+      long addition = additions[i];
+      accounts[kept] = account;
+      additions[kept] = addition;
+      kept += ((int) (addition >>> PAIRS_AT) | ~(words[i] >>> account)) & 1;
+    }
+    for (int i = 0; i < kept; i++) {
+      isActive[accounts[i] >>> 5] |= (int) (additions[i] >>> Long.SIZE - 1) << accounts[i];
+    }
+    return kept;
   }
 
   private static long field(long habit, int at, long most) {

@@ -39,7 +39,8 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
 
   private Habits read(double usualSum) {
     Habits habits = new Habits(directory.own(), usualSum);
-    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits));
+    int[] isPaid = new int[brief.accounts() / Integer.SIZE + 1];
+    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits, isPaid));
     Parallel.forEach(Snapshot.SHARDS, shard -> readers.use(reader -> reader.read(shard)));
     return habits;
   }
@@ -72,15 +73,17 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
     private final Scan scan;
     private final Directory directory;
     private final Habits habits;
+    private final int[] isPaid;
     private final DaySums sums = new DaySums();
     private final PairDays days;
     private final Pool.Filler links;
 
     // By pair of the batch.
-    private int[] slots = {};
+    private int[] accounts = {};
     private long[] additions = {};
 
-    Reader(Scan scan, Habits habits) {
+    Reader(Scan scan, Habits habits, int[] isPaid) {
+      this.isPaid = isPaid;
       this.scan = scan;
       this.directory = scan.directory;
       this.habits = habits;
@@ -95,50 +98,55 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
       links.finish(shard, directory);
     }
 
-    /** Takes a batch's links, and what each pair adds at its payer. Returns how many links. */
+    /** Takes a batch's links and accounts. Returns how many links. */
     private int readBatch() {
       int found = days.read(sums);
-      int pairs = sums.pairs();
-      if (slots.length < pairs) {
-        slots = new int[pairs + pairs / 2];
-        additions = new long[slots.length];
+      if (accounts.length < sums.pairs()) {
+        accounts = new int[sums.pairs() + sums.pairs() / 2];
+        additions = new long[accounts.length];
       }
-      days.copyHabits(pairs, habits, additions);
-      sums.copyAccounts(slots);
-      directory.toSlots(pairs, slots);
+      sums.copyAccounts(accounts);
       return found;
     }
 
-    private void addAtPayees() {
+    private void copyHabitsAtPayees() {
       long[] all = additions;
+      days.copyHabits(sums.pairs(), habits, all);
       for (int pair = 0, end = sums.pairs(); pair < end; pair++) {
         all[pair] = Habits.atPayee(all[pair]);
       }
-      habits.add(sums.pairs(), slots, all);
+    }
+
+    private void addInShard() {
+      add(Habits.joinRunsInPlace(sums.pairs(), accounts, additions));
+    }
+
+    private void add(int count) {
+      directory.toSlots(count, accounts);
+      habits.add(count, accounts, additions);
     }
 
     private void owned() {
       int found = readBatch();
-      habits.add(sums.pairs(), slots, additions);
-      sums.copyPayees(slots);
-      directory.toSlots(sums.pairs(), slots);
-      addAtPayees();
-      for (int link = 0; link < found; link++) offer(link, -1);
+      days.copyHabits(sums.pairs(), habits, additions);
+      addInShard();
+      sums.copyPayees(accounts);
+      copyHabitsAtPayees();
+      add(Habits.keepNewsInPlace(sums.pairs(), accounts, additions, isPaid));
+      offerOwned(found);
     }
 
     private void mirrors() {
       int found = readBatch();
+      copyHabitsAtPayees();
       for (int pair = 0; pair < sums.pairs(); pair++) {
         // A bank that has left counts as any other non-member does.
         if (directory.placeOf(sums.payerBank(pair)) < 0) {
           additions[pair] = Habits.atPayee(habits.of(days.before(pair), 0));
         }
       }
-      addAtPayees();
-      for (int link = 0; link < found; link++) {
-        int payerBank = directory.placeOf(sums.payerBank(days.pair(link)));
-        if (payerBank >= 0) offer(link, payerBank);
-      }
+      addInShard();
+      offerMirrors(found);
     }
 
     private void outside() {
@@ -147,7 +155,18 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
         long habit = habits.of(days.before(pair), 0);
         additions[pair] = sums.isIncoming(pair) ? Habits.atPayee(habit) : habit;
       }
-      habits.add(sums.pairs(), slots, additions);
+      addInShard();
+    }
+
+    private void offerOwned(int found) {
+      for (int link = 0; link < found; link++) offer(link, -1);
+    }
+
+    private void offerMirrors(int found) {
+      for (int link = 0; link < found; link++) {
+        int payerBank = directory.placeOf(sums.payerBank(days.pair(link)));
+        if (payerBank >= 0) offer(link, payerBank);
+      }
     }
 
     /** {@code payerBank} is the place of a mirror's, and else -1. */
