@@ -138,6 +138,20 @@ final class PairDays {
     return found;
   }
 
+  /** Of so many links, leaves those of at least a size, and returns how many they are. */
+  int keepFrom(int leastSize, int found) {
+    int[] spells = links;
+    double[] amount = amounts;
+    Hoist.arrays(spells, amount);
+    int kept = 0;
+    for (int link = 0; link < found; link++) {
+      int spell = spells[link];
+      spells[kept] = spell;
+      kept += 1 - isBelow(Sizes.of(amount[spell]), leastSize);
+    }
+    return kept;
+  }
+
   private static int isBelow(long one, long other) {
     return (int) (one - other >>> (Long.SIZE - 1));
   }

@@ -28,6 +28,9 @@ final class Pool implements AutoCloseable {
   private static final int INCOMING = DAYS << DAY_AT;
   private static final int PEER_AT = DAY_AT + 6;
 
+  /** By how much a shard's least link may be below the earlier ones', before it is read again. */
+  private static final int SPARE_SIZES = Sizes.STEPS_A_DOUBLING / 8;
+
   /** Payments are found by reading so many links' at most. */
   private static final int LINKS_A_BLOCK = 64;
 
@@ -54,6 +57,8 @@ final class Pool implements AutoCloseable {
 
   /**
    * Takes one shard's links at a time, and drops the smaller half whenever it has twice its room.
+   * Shards are much alike, so it asks from the start for nearly the size that all its earlier ones
+   * came to need.
    */
   final class Filler {
     private final int[] accountOf = new int[2 * room];
@@ -64,8 +69,24 @@ final class Pool implements AutoCloseable {
     private int size;
     private int leastClaim;
 
-    boolean wants(int linkSize) {
-      return linkSize >= leastClaim;
+    /** What it asks of a shard's first links; negative before the first shard. */
+    private int firstClaim = -1;
+
+    /** Smaller links are not wanted. */
+    int leastSize() {
+      return leastClaim;
+    }
+
+    /** Whether the shard has left room for links that were not wanted. */
+    boolean hasAskedTooMuch() {
+      return firstClaim > 0 && size < room;
+    }
+
+    /** Forgets this shard's links, and wants all. */
+    void restart() {
+      written = new ByteWriter();
+      size = 0;
+      leastClaim = 0;
     }
 
     /**
@@ -113,6 +134,10 @@ final class Pool implements AutoCloseable {
     /** Puts them into the pool, but for those to a bank that is not in the round. */
     void finish(int shard, Directory directory) {
       if (size > room) keepLargest();
+      int least = size < room ? 0 : CLAIM;
+      for (int i = 0; i < size; i++) least = Math.min(least, factsOf[i] & CLAIM);
+      int needed = Math.max(0, least - SPARE_SIZES);
+      firstClaim = firstClaim < 0 ? needed : Math.min(firstClaim, needed);
       for (int i = 0; i < size; i++) {
         if ((factsOf[i] & INCOMING) == 0) factsOf[i] |= directory.bankOf(otherOf[i]) << PEER_AT;
       }
@@ -135,7 +160,7 @@ final class Pool implements AutoCloseable {
       for (int block = 0; block < starts.size(); block++) blocks[shard][block] += offset;
       written = new ByteWriter(old.length);
       size = 0;
-      leastClaim = 0;
+      leastClaim = firstClaim;
     }
   }
 

@@ -95,6 +95,11 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
       sums.readOwned(scan.shard(shard), this::owned);
       sums.readMirrors(scan.mirrors(shard), this::mirrors);
       sums.readOutside(scan.outside(shard), this::outside);
+      if (links.hasAskedTooMuch()) {
+        links.restart();
+        sums.readOwned(scan.shard(shard), () -> offerOwned(days.read(sums)));
+        sums.readMirrors(scan.mirrors(shard), () -> offerMirrors(days.read(sums)));
+      }
       links.finish(shard, directory);
     }
 
@@ -159,11 +164,13 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
     }
 
     private void offerOwned(int found) {
-      for (int link = 0; link < found; link++) offer(link, -1);
+      int large = days.keepFrom(links.leastSize(), found);
+      for (int link = 0; link < large; link++) offer(link, -1);
     }
 
     private void offerMirrors(int found) {
-      for (int link = 0; link < found; link++) {
+      int large = days.keepFrom(links.leastSize(), found);
+      for (int link = 0; link < large; link++) {
         int payerBank = directory.placeOf(sums.payerBank(days.pair(link)));
         if (payerBank >= 0) offer(link, payerBank);
       }
@@ -176,7 +183,7 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
       int other = sums.other(pair);
       int size = days.size(link);
 
-      if (links.wants(size)) {
+      if (size >= links.leastSize()) {
         days.writePayments(sums, pair, links.add(account, other, payerBank, days.day(link), size));
       }
     }
