@@ -1,5 +1,7 @@
 package org.crosscut.bank.flows;
 
+import java.util.Arrays;
+
 /**
  * Picks the highest of some scores without sorting them. All are {@linkplain #count counted}, the
  * bar is {@linkplain #set set}, and all are offered again. Of equals, the first offered pass.
@@ -18,6 +20,15 @@ final class Bar {
 
   void count(int score) {
     counts[stepOf(score)]++;
+  }
+
+  /** Counts all that another with the same limits has. */
+  void add(Bar other) {
+    for (int step = 0; step < counts.length; step++) counts[step] += other.counts[step];
+  }
+
+  int counted() {
+    return Arrays.stream(counts).sum();
   }
 
   /** So that just so many pass, or all. */

@@ -1,6 +1,7 @@
 package org.crosscut.bank.flows;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
 
 /**
  * What each of the bank's accounts, by its {@linkplain Directory#slot slot}, did before the window:
@@ -13,6 +14,7 @@ import org.crosscut.base.Hoist;
  */
 final class Habits {
   static final int KINDS = 256;
+  static final int GRAIN = 1 << 18;
 
   /** Sums are in such parts of a usual pair's, so that no currency matters. */
   private static final int UNITS_A_USUAL_SUM = 16;
@@ -144,14 +146,17 @@ final class Habits {
   /** An account is busy if its {@link #turnover} is above this. */
   int mostOrdinaryTurnover() {
     Bar bar = new Bar(0, 1 << Sizes.BITS);
-    int active = 0;
-    for (int account = 0; account < habits.length; account++) {
-      if (!isActive(account)) continue;
-      bar.count(turnover(account));
-      active++;
-    }
-    bar.set(active / BUSY_ONE_IN);
+    Parallel.mapRanges(habits.length, GRAIN, this::turnovers).forEach(bar::add);
+    bar.set(bar.counted() / BUSY_ONE_IN);
     return bar.height();
+  }
+
+  private Bar turnovers(int from, int to) {
+    Bar bar = new Bar(0, 1 << Sizes.BITS);
+    for (int account = from; account < to; account++) {
+      if (isActive(account)) bar.count(turnover(account));
+    }
+    return bar;
   }
 
   int turnover(int account) {

@@ -68,9 +68,27 @@ final class Joints {
     Parallel.forEach(
         PARTS,
         part -> {
-          parts[part] = keys.get(part).toLongArray();
-          Arrays.sort(parts[part]);
+          long[] all = keys.get(part).toLongArray();
+          Arrays.sort(all);
+          parts[part] = withNeighbours(all);
         });
+  }
+
+  /** Leaves out the ends that are near no other, as most are. */
+  private static long[] withNeighbours(long[] keys) {
+    LongArrayList kept = new LongArrayList();
+    for (int i = 0; i < keys.length; i++) {
+      if ((i > 0 && daysApart(keys[i - 1], keys[i]) <= Scoring.MOST_DAYS_APART)
+          || (i + 1 < keys.length && daysApart(keys[i], keys[i + 1]) <= Scoring.MOST_DAYS_APART)) {
+        kept.add(keys[i]);
+      }
+    }
+    return kept.toLongArray();
+  }
+
+  /** Days take five of their six bits, so the next account is over 32 days on. */
+  private static long daysApart(long key, long later) {
+    return (later >>> DAY_AT) - (key >>> DAY_AT);
   }
 
   private static int cell(int turn, int sizesApart, int days) {
@@ -101,15 +119,23 @@ final class Joints {
     Pool pool = live.pool();
     int[] sizes = new int[keys.length];
     long[] farAccounts = new long[keys.length];
+    // In short loops the cache's misses overlap.
+    int[] links = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) links[i] = live.link((int) keys[i] / 2);
+    int[] tags = new int[keys.length];
     for (int i = 0; i < keys.length; i++) {
-      int link = live.link((int) keys[i] / 2);
-      sizes[i] = pool.size(link);
-      farAccounts[i] = (long) farTag(link, (keys[i] & 1) == 1) << Integer.SIZE | pool.peer(link);
+      int atPayer = -((int) keys[i] & 1);
+      tags[i] = pool.other(links[i]) & atPayer | pool.account(links[i]) & ~atPayer;
+      sizes[i] = pool.size(links[i]);
+    }
+    for (int i = 0; i < keys.length; i++) tags[i] = directory.tag(tags[i]);
+    for (int i = 0; i < keys.length; i++) {
+      int tag = pool.isIncoming(links[i]) ? pool.other(links[i]) : tags[i];
+      farAccounts[i] = (long) tag << Integer.SIZE | pool.peer(links[i]);
     }
     for (int i = 0; i < keys.length; i++) {
       for (int j = i + 1; j < keys.length && j <= i + MOST_ENDS_APART; j++) {
-        // Days take five of their six bits, so the next account is over 32 days on.
-        long days = (keys[j] >>> DAY_AT) - (keys[i] >>> DAY_AT);
+        long days = daysApart(keys[i], keys[j]);
         if (days > Scoring.MOST_DAYS_APART) break;
         int turn = ((int) keys[j] & 1) - ((int) keys[i] & 1);
         if (farAccounts[i] == farAccounts[j]) continue;
@@ -118,11 +144,5 @@ final class Joints {
         visitor.visit((int) keys[i], (int) keys[j], score, turn > 0 && Scoring.areAlike(apart));
       }
     }
-  }
-
-  private int farTag(int link, boolean isAtPayer) {
-    Pool pool = live.pool();
-    if (pool.isIncoming(link)) return pool.other(link);
-    return directory.tag(isAtPayer ? pool.other(link) : pool.account(link));
   }
 }

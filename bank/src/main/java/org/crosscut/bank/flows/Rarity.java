@@ -2,6 +2,7 @@ package org.crosscut.bank.flows;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.flows.FlowList;
@@ -44,7 +45,7 @@ final class Rarity {
   /** By {@link Pool#way}, the links. */
   private final long[] ways = new long[Pool.WAYS];
 
-  private int active;
+  private final int active;
 
   Rarity(Directory directory, Habits habits, Pool pool, int usualSize) {
     this.directory = directory;
@@ -52,9 +53,12 @@ final class Rarity {
     this.lowestSize = usualSize - BANDS_BELOW_USUAL * STEPS_A_BAND;
     this.traits = new char[2 * directory.own() + 2];
     int ordinary = habits.mostOrdinaryTurnover();
-    for (int account = 0; account < directory.own(); account++) {
-      if (habits.isActive(account)) note(account, habits, habits.turnover(account) > ordinary);
+    for (int[][] some :
+        Parallel.mapRanges(
+            directory.own(), Habits.GRAIN, (from, to) -> note(from, to, habits, ordinary))) {
+      for (int side = 0; side < 2; side++) addTo(accounts[side], some[side]);
     }
+    this.active = Arrays.stream(accounts[0]).sum();
     for (int list = 0; list < crowding.length; list++) {
       for (int count = 1; count <= MOST_LINKS; count++) {
         crowding[list][count] = (float) Scoring.LISTS.get(list).crowding(count);
@@ -62,18 +66,30 @@ final class Rarity {
     }
   }
 
-  private void note(int account, Habits habits, boolean isBusy) {
-    active++;
-    for (int side = 0; side < 2; side++) {
-      int kind = habits.kind(account, side == 1);
-      traits[2 * account + side] = (char) (kind | (isBusy ? BUSY : 0));
-      accounts[side][kind]++;
+  /** Returns these accounts' part of {@link #accounts}. */
+  private int[][] note(int from, int to, Habits habits, int ordinaryTurnover) {
+    int[][] counts = new int[2][Habits.KINDS];
+    for (int account = from; account < to; account++) {
+      if (!habits.isActive(account)) continue;
+      int busy = (ordinaryTurnover - habits.turnover(account)) >> 31 & BUSY;
+      for (int side = 0; side < 2; side++) {
+        int kind = habits.kind(account, side == 1);
+        traits[2 * account + side] = (char) (kind | busy);
+        counts[side][kind]++;
+      }
     }
+    return counts;
+  }
+
+  private static void addTo(int[] sums, int[] part) {
+    for (int i = 0; i < sums.length; i++) sums[i] += part[i];
   }
 
   Halves halves() {
+    var parts = new org.crosscut.base.Pool<>(() -> new int[2 * Habits.KINDS * BANDS]);
+    Parallel.forEach(Snapshot.SHARDS, shard -> parts.use(part -> count(shard, part)));
     int[] links = new int[2 * Habits.KINDS * BANDS];
-    for (int shard = 0; shard < Snapshot.SHARDS; shard++) count(shard, links);
+    parts.all().forEach(part -> addTo(links, part));
     for (int side = 0; side < 2; side++) score(side, links, accounts[side]);
     byte[][] points = new byte[scores.length][pool.limit()];
     for (byte[] ofList : points) Arrays.fill(ofList, Halves.LEFT_OUT);
@@ -86,26 +102,57 @@ final class Rarity {
     return Scoring.points(Scoring.LISTS.get(list).inside() * ways[0] / (ways[0] + ways[1]));
   }
 
-  /** For each link of a shard, the places of its near and its far end among the traits. */
+  /**
+   * For each link of a shard, the places of its near and its far end among the traits. A far end at
+   * another bank has the last place. In flat loops, here and below, the cache's misses overlap.
+   */
   private int[] ends(int shard) {
-    int[] ends = new int[2 * (pool.end(shard) - pool.first(shard))];
-    for (int i = 0, link = pool.first(shard); i < ends.length; i += 2, link++) {
-      ends[i] = 2 * directory.slot(pool.account(link)) + pool.way(link) / 2;
-      ends[i + 1] = pool.isInner(link) ? 2 * directory.slot(pool.other(link)) + 1 : -1;
+    int first = pool.first(shard);
+    int[] ends = new int[2 * (pool.end(shard) - first)];
+    for (int i = 0, link = first; i < ends.length; i += 2, link++) {
+      ends[i] = pool.account(link);
+      ends[i + 1] = pool.other(link) & pool.way(link) - 1 >> 31;
+    }
+    directory.toSlots(ends.length, ends);
+    int none = traits.length - 1;
+    for (int i = 0, link = first; i < ends.length; i += 2, link++) {
+      int way = pool.way(link);
+      ends[i] = 2 * ends[i] + way / 2;
+      ends[i + 1] = none + (2 * ends[i + 1] + 1 - none & way - 1 >> 31);
     }
     return ends;
   }
 
+  private char[] traitsAt(int[] ends) {
+    char[] all = traits;
+    char[] found = new char[ends.length];
+    Hoist.arrays(ends, all, found);
+    for (int i = 0; i < ends.length; i++) found[i] = all[ends[i]];
+    return found;
+  }
+
   private void count(int shard, int[] links) {
     int[] ends = ends(shard);
-    for (int i = 0; i < ends.length; i++) {
-      if (ends[i] < 0) continue;
-      int link = pool.first(shard) + i / 2;
-      int trait = traits[ends[i]];
-      links[cell(ends[i] & 1, trait % Habits.KINDS, band(link))]++;
-      if (trait >> LINKS_AT < MOST_LINKS) traits[ends[i]] = (char) (trait + (1 << LINKS_AT));
-      ways[pool.way(link)] += ~i & 1;
+    char[] found = traitsAt(ends);
+    int[] byWay = new int[Pool.WAYS];
+    for (int i = 0, link = pool.first(shard); i < ends.length; i += 2, link++) {
+      int way = pool.way(link);
+      int band = band(link);
+      links[cell(ends[i] & 1, found[i] % Habits.KINDS, band)]++;
+      links[cell(1, found[i + 1] % Habits.KINDS, band)] += way - 1 >>> 31;
+      byWay[way]++;
     }
+    addLinks(ends, byWay);
+  }
+
+  private synchronized void addLinks(int[] ends, int[] byWay) {
+    char[] all = traits;
+    Hoist.arrays(ends, all);
+    for (int end : ends) {
+      int trait = all[end];
+      all[end] = (char) (trait + ((trait >> LINKS_AT) - MOST_LINKS >>> 31 << LINKS_AT));
+    }
+    for (int way = 0; way < Pool.WAYS; way++) ways[way] += byWay[way];
   }
 
   /** From the largest links down, since a band's rate counts all that are at least as large. */
@@ -142,24 +189,24 @@ final class Rarity {
 
   private void give(int shard, byte[][] points) {
     int[] ends = ends(shard);
+    char[] found = traitsAt(ends);
     for (int list = 0; list < points.length; list++) {
       int needed = list == FlowList.BUSY.ordinal() ? BUSY : 0;
       int inside = inside(list);
       for (int i = 0, link = pool.first(shard); i < ends.length; i += 2, link++) {
-        int far = ends[i + 1];
-        if ((traits[ends[i]] & needed) != needed || (far >= 0 && (traits[far] & needed) != needed))
-          continue;
+        int ifInner = pool.way(link) - 1 >> 31;
+        if ((found[i] & (found[i + 1] | ~ifInner) & needed) != needed) continue;
         int band = band(link);
-        int sum = half(list, ends[i], band) + (far < 0 ? 0 : half(list, far, band) - inside);
+        int sum =
+            half(list, ends[i] & 1, found[i], band)
+                + (half(list, 1, found[i + 1], band) - inside & ifInner);
         points[list][link] = (byte) Math.clamp(sum, Halves.LEFT_OUT + 1, Byte.MAX_VALUE);
       }
     }
   }
 
-  private int half(int list, int end, int band) {
-    int trait = traits[end];
+  private int half(int list, int side, int trait, int band) {
     return Scoring.points(
-        scores[list][cell(end & 1, trait % Habits.KINDS, band)]
-            - crowding[list][trait >> LINKS_AT]);
+        scores[list][cell(side, trait % Habits.KINDS, band)] - crowding[list][trait >> LINKS_AT]);
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.bank.flows;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.crosscut.base.Indices;
@@ -41,13 +40,13 @@ final class Relay {
 
   /** Returns them by {@link FlowList}. */
   static List<Relay> run(List<LiveLinks> lists, Directory directory, Peers peers) {
-    List<Relay> relays = new ArrayList<>();
-    for (LiveLinks live : lists) {
-      Scoring scoring = Scoring.LISTS.get(relays.size());
-      Joints joints = new Joints(live, directory, scoring);
-      relays.add(new Relay(live, joints));
-    }
-
+    List<Relay> relays =
+        Parallel.map(
+            lists.size(),
+            list ->
+                new Relay(
+                    lists.get(list),
+                    new Joints(lists.get(list), directory, Scoring.LISTS.get(list))));
     for (int pass = 1; pass <= PASSES; pass++) {
       relays.forEach(Relay::pass);
       peers.swap(

@@ -27,6 +27,7 @@ import org.crosscut.protocol.wire.SymbolWriter;
 final class Swap {
   private static final int GIVEN = LinkNames.CONTEXTS;
   private static final int POINTS = GIVEN + Scoring.LISTS.size();
+  private static final int GRAIN = 1 << 18;
   private static final int NO_HALF = Integer.MIN_VALUE;
 
   private final Pool pool;
@@ -95,16 +96,26 @@ final class Swap {
             Scoring.LISTS.get(list),
             agreed.stream().flatMapToLong(Arrays::stream).mapToInt(entry -> (int) entry));
     Talk own = talks.get(directory.bank());
-    for (int link = 0; link < pool.limit(); link++) {
-      if (!halves.admits(list, link) || !pool.isInner(link)) continue;
-      if (fans.include(link)) {
-        own.accept(own.askedHere, list, link, halves.inside()[list]);
-      } else if (picked.get(list).get(link)) {
-        own.accept(own.askedHere, list, link, 0);
-      }
-    }
+    Parallel.mapRanges(pool.limit(), GRAIN, (from, to) -> inner(list, fans, from, to))
+        .forEach(own.askedHere.get(list)::addAll);
     agreed.set(directory.bank(), own.agreed(list));
     return new LiveLinks(pool, agreed);
+  }
+
+  /** The entries of the live ones among some inner links. */
+  private LongArrayList inner(int list, Fans fans, int from, int to) {
+    LongArrayList entries = new LongArrayList();
+    for (int link = from; link < to; link++) {
+      if (!halves.admits(list, link) || !pool.isInner(link)) continue;
+      if (fans.include(link)) entries.add(entry(list, link, halves.inside()[list]));
+      else if (picked.get(list).get(link)) entries.add(entry(list, link, 0));
+    }
+    return entries;
+  }
+
+  private long entry(int list, int link, int otherHalf) {
+    int cost = Scoring.points(Scoring.LISTS.get(list).cost());
+    return LiveLinks.entry(link, halves.points(list, link) + otherHalf - cost);
   }
 
   private static void putHalf(SymbolWriter out, int list, int half) {
@@ -183,10 +194,8 @@ final class Swap {
 
     /** Makes the link live, and returns this bank's points for it. */
     int accept(List<LongArrayList> into, int list, int link, int otherHalf) {
-      int points = halves.points(list, link);
-      int weight = points + otherHalf - Scoring.points(Scoring.LISTS.get(list).cost());
-      into.get(list).add(LiveLinks.entry(link, weight));
-      return points;
+      into.get(list).add(entry(list, link, otherHalf));
+      return halves.points(list, link);
     }
 
     /** In the same order at both banks. */
