@@ -96,19 +96,33 @@ public final class DayTotals {
     int[] mergedPlaces = places;
     Hoist.arrays(key, place, mergedKeys, mergedPlaces);
     int left = from;
+    int right = middle;
+    int lastLeft = middle - 1;
+    int lastRight = to - 1;
     int size = 0;
-    for (int right = middle; left < middle && right < to; size++) {
+    // Each step waits for the one before, so two chains from both ends take hardly longer than one.
+    for (int back = to - from - 1; left < lastLeft && right < lastRight; size++, back--) {
       int isRight = (int) (key[right] - key[left] >>> (Long.SIZE - 1));
-      int taken = left + (right - left & -isRight);
-      mergedKeys[size] = key[taken];
-      mergedPlaces[size] = place[taken];
+      int isLeft = (int) (key[lastRight] - key[lastLeft] >>> (Long.SIZE - 1));
+      int first = left + (right - left & -isRight);
+      int last = lastRight + (lastLeft - lastRight & -isLeft);
+      mergedKeys[size] = key[first];
+      mergedPlaces[size] = place[first];
+      mergedKeys[back] = key[last];
+      mergedPlaces[back] = place[last];
       right += isRight;
       left += 1 - isRight;
+      lastLeft -= isLeft;
+      lastRight -= 1 - isLeft;
     }
-    System.arraycopy(key, left, key, from + size, middle - left);
-    System.arraycopy(place, left, place, from + size, middle - left);
-    System.arraycopy(mergedKeys, 0, key, from, size);
-    System.arraycopy(mergedPlaces, 0, place, from, size);
+    for (; left <= lastLeft || right <= lastRight; size++) {
+      boolean isRight = left > lastLeft || (right <= lastRight && key[right] < key[left]);
+      int taken = isRight ? right++ : left++;
+      mergedKeys[size] = key[taken];
+      mergedPlaces[size] = place[taken];
+    }
+    System.arraycopy(mergedKeys, 0, key, from, to - from);
+    System.arraycopy(mergedPlaces, 0, place, from, to - from);
   }
 
   /** Lists the totals that are done, and returns the number of their keys. */
