@@ -2,6 +2,7 @@ package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.Spill;
@@ -132,14 +133,14 @@ final class Pool implements AutoCloseable {
     }
 
     /** Puts them into the pool, but for those to a bank that is not in the round. */
-    void finish(int shard, Directory directory) {
+    void finish(int shard, IntUnaryOperator bankOf) {
       if (size > room) keepLargest();
       int least = size < room ? 0 : CLAIM;
       for (int i = 0; i < size; i++) least = Math.min(least, factsOf[i] & CLAIM);
       int needed = Math.max(0, least - SPARE_SIZES);
       firstClaim = firstClaim < 0 ? needed : Math.min(firstClaim, needed);
       for (int i = 0; i < size; i++) {
-        if ((factsOf[i] & INCOMING) == 0) factsOf[i] |= directory.bankOf(otherOf[i]) << PEER_AT;
+        if ((factsOf[i] & INCOMING) == 0) factsOf[i] |= bankOf.applyAsInt(otherOf[i]) << PEER_AT;
       }
       byte[] old = takeWritten();
       LongArrayList starts = new LongArrayList();

@@ -100,7 +100,7 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
         sums.readOwned(scan.shard(shard), () -> offerOwned(days.read(sums)));
         sums.readMirrors(scan.mirrors(shard), () -> offerMirrors(days.read(sums)));
       }
-      links.finish(shard, directory);
+      links.finish(shard, directory::bankOf);
     }
 
     /** Takes a batch's links and accounts. Returns how many links. */
