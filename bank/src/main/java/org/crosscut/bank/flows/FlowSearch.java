@@ -12,6 +12,7 @@ import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.flows.FlowLinks;
@@ -39,17 +40,20 @@ public final class FlowSearch implements AutoCloseable {
       int rank,
       @Nullable FlowBrief brief,
       Courier courier,
-      Voters voters) {
+      Voters voters,
+      Progress progress) {
     if (rank == 0 && brief == null) {
       courier.send(spec.hub(), FlowPeers.TOPIC, new FlowPeers(false, new BitSet()).encode());
     }
     work =
         new Aside<>(
             "flows",
-            () ->
-                rank > 0 || brief == null
-                    ? Optional.empty()
-                    : Optional.of(new Steps(spec, bank, brief, courier, voters).run()));
+            () -> {
+              if (rank > 0 || brief == null) return Optional.empty();
+              try (var _ = progress.span("flows")) {
+                return Optional.of(new Steps(spec, bank, brief, courier, voters).run());
+              }
+            });
   }
 
   /** The name of the {@link FlowFile} that the voters now have, if this rank searched. */

@@ -39,7 +39,7 @@ public record BankRound(RoundSpec spec, int bank) {
       Sparsifying.upload(built.share(), post, progress, spec, bank);
       SpareMemory.OF_PROCESS.reclaimHeap();
       try (FlowSearch flows =
-          new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, voters)) {
+          new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, voters, progress)) {
         Optional<BankResult> result = new Closing(built, post, voters, progress, brief).run();
         List<String> blocks = opening.blockFiles();
         return result.map(found -> found.withBlocks(blocks).withFlows(flows.await()));
