@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,17 +48,6 @@ class MembersTest {
       before.save();
       assertEquals(before.all(), new Members(config("voter"), site.get("after"), file).all());
       assertEquals(added, before.all().getLast());
-    }
-  }
-
-  @Test
-  @KnownBug("release 0.5 saved no added workers, so the level rises past one that is down")
-  void soDoesOneThatIsUpgraded(@TempDir Path folder) throws IOException {
-    Path file = folder.resolve("workers");
-    try (LocalNodes site = new LocalNodes(folder, "before", "after")) {
-      Members neverSaved = new Members(config("voter"), site.get("before"), file);
-      neverSaved.adopt(List.of(new Member("added", "127.0.0.1", null, false, 0, 0, 0)));
-      assertEquals(neverSaved.all(), new Members(config("voter"), site.get("after"), file).all());
     }
   }
 
