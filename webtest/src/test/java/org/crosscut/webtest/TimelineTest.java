@@ -179,6 +179,16 @@ class TimelineTest {
     Consortium.await(
         "east has told its times",
         () -> consortium.at("hub").json(path).at("/sites/east/measured").asBoolean());
+    try (Chromium browser = new Chromium(consortium.entry("hub"))) {
+      browser.page().navigate(consortium.entry("hub").nodes().getFirst().url() + "/#/rounds/" + id);
+      browser.page().getByLabel("Token").fill(consortium.token("hub", "admin"));
+      browser.button("Sign in").click();
+      browser.awaitHeading("Round " + id);
+      assertThat(browser.page().locator(".heading")).containsText("reach west");
+      assertThat(browser.page().locator(".lanes .broken[title^='sparsify']")).hasCount(1);
+      browser.page().setViewportSize(420, 800);
+      browser.photograph("refused-timeline");
+    }
   }
 
   private String savedText(String voter, long id) {

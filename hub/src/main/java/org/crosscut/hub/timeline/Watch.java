@@ -1,5 +1,6 @@
 package org.crosscut.hub.timeline;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.crosscut.protocol.timeline.Usage;
  * there is of a bank that gives no sheet.
  *
  * @param untilMillis when it was last seen running
- * @param spareBytes as in the {@link Outlook} of that moment
+ * @param spareBytes as in the last {@link Outlook} that had them
  */
 record Watch(long untilMillis, long spareBytes, Map<Integer, Site> sites) {
   static final Watch NONE = new Watch(0, 0, Map.of());
@@ -52,7 +53,8 @@ record Watch(long untilMillis, long spareBytes, Map<Integer, Site> sites) {
                   was.aloneMillis + (one && now.awaited() ? millis : 0),
                   Math.max(was.silentMillis, now.silentMillis())));
         });
-    return new Watch(Math.max(ageMillis, untilMillis), outlook.spareBytes(), next);
+    long spare = Objects.requireNonNullElse(outlook.spareBytes(), spareBytes);
+    return new Watch(Math.max(ageMillis, untilMillis), spare, next);
   }
 
   private static List<Glimpse> extend(List<Glimpse> known, String stage, long ageMillis) {

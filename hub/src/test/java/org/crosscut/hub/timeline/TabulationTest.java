@@ -54,7 +54,7 @@ class TabulationTest {
 
   @Test
   void aBankWithNoSheetIsKnownByItsHeartbeats() {
-    Watch watch = Watch.NONE.after(outlook("read", 0), 1000).after(outlook("read", 0), 1500);
+    Watch watch = Watch.NONE.after(outlook("read", 0L), 1000).after(outlook("read", 0L), 1500);
     Chronicle round = EMPTY.with(watch).with(1, sheet(1, 0, 1200, 0, Use.COMPUTING));
     Timeline timeline = table(round, "cannot reach bank0");
     Timeline.Phase read = timeline.phases().getFirst();
@@ -85,7 +85,8 @@ class TabulationTest {
   @Test
   void allQuestionsTogetherAllowHalfOfTheSpareBytesAtMost() {
     for (long spare : List.of(0L, 3000L, 50_000L, 1L << 32)) {
-      Chronicle round = EMPTY.with(Watch.NONE.after(outlook("read", spare), 1000));
+      Watch committed = Watch.NONE.after(outlook("read", spare), 1000).after(outlook("done", null), 1100);
+      Chronicle round = EMPTY.with(committed);
       long allowed = 0;
       for (long now = 0; now < 600_000; now += 100) {
         // Each look is a new leader's.
@@ -100,7 +101,7 @@ class TabulationTest {
 
   @Test
   void aSheetIsDatedByTheQuestionUnlessThatWasHeldUp() {
-    Chronicle round = EMPTY.with(Watch.NONE.after(outlook("read", 1 << 20), 1000));
+    Chronicle round = EMPTY.with(Watch.NONE.after(outlook("read", 1L << 20), 1000));
     Canvass canvass = new Canvass();
     long stamp = canvass.ask(0, round, 50_000).orElseThrow().stamp();
     Signal.Times answer = new Signal.Times(7, stamp, 30, 9000, null);
@@ -115,7 +116,7 @@ class TabulationTest {
         .toList();
   }
 
-  private static Outlook outlook(String stage, long spareBytes) {
+  private static Outlook outlook(String stage, @Nullable Long spareBytes) {
     SortedMap<Integer, Outlook.Site> sites = new TreeMap<>();
     sites.put(0, new Outlook.Site(stage, true, 0, 4));
     sites.put(HUB, new Outlook.Site("sparsify", false, 0, 4));

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,9 +11,10 @@ import org.crosscut.protocol.control.HubState.Current;
  *
  * @param round the one that is running, or 0
  * @param sites by number, this hub included
- * @param spareBytes of the round's bound, beyond all that is sent, queued or kept
+ * @param spareBytes of the round's bound, beyond all that is sent, queued or kept. It is
+ *     absent once the round is committed, since banks then stop counting their vertices.
  */
-public record Outlook(long round, SortedMap<Integer, Site> sites, long spareBytes) {
+public record Outlook(long round, SortedMap<Integer, Site> sites, @Nullable Long spareBytes) {
   public static final String DONE = "done";
 
   /** A bank's kernel may hold seconds' worth of what the bank takes for sent. */
@@ -63,7 +65,7 @@ public record Outlook(long round, SortedMap<Integer, Site> sites, long spareByte
     }
     boolean last = id != 0 && sites.values().stream().noneMatch(Site::awaited);
     sites.put(hub, new Site(own.stage, last, 0, own.level));
-    return new Outlook(id, sites, Math.max(0, spareBytes));
+    return new Outlook(id, sites, state.open().isPresent() ? Math.max(0, spareBytes) : null);
   }
 
   private static String stage(Report report, HubState state) {

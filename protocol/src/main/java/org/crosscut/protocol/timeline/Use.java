@@ -12,7 +12,7 @@ public enum Use {
   SENDING,
   /** Idle, while the machine waits for a disk. */
   DISK,
-  /** Other programs, or withheld by the host. */
+  /** Taken by other programs, or withheld by the host, while a rank is at work. */
   OTHER_PROGRAMS,
   /** Idle, while a rank is at work on fewer threads than there are cores. */
   FEW_THREADS,

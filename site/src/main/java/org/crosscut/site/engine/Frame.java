@@ -41,7 +41,7 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     EXPECT,
     /** Its name. Replies once the leader knows. */
     STAGE,
-    /** The time of day and the stage, then 1 if it begins, and the CPU milliseconds so far. */
+    /** The nanosecond and the stage, then 1 if it begins, and the CPU milliseconds so far. */
     MARK,
     /** Turn, method and request. Replies with a voter's answer. */
     ASK_VOTERS,

@@ -21,9 +21,6 @@ import org.crosscut.site.engine.Frame.Kind;
 final class NodeCalls implements Wires, Courier, Rank.Voters {
   static final int PIECE_BYTES = 1 << 20;
 
-  /** Beyond this, the clock has more likely jumped. */
-  private static final int MOST_DELAY_MILLIS = 10_000;
-
   private final Pipe pipe;
   private final int run;
   private final Task task;
@@ -122,13 +119,13 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
 
   void mark(String stage, boolean begins) {
     byte[] body = new ByteWriter().writeBoolean(begins).writeVarLong(Gauges.cpuMillis()).toArray();
-    pipe.post(new Frame(Kind.MARK, run, System.currentTimeMillis(), stage, body));
+    pipe.post(new Frame(Kind.MARK, run, System.nanoTime(), stage, body));
   }
 
-  /** The node's end of a mark's way, on which it may have waited behind messages. */
+  /** The node's end of a mark's way, on which it may have waited. Both ends have the host's clock. */
   static void forward(Frame mark, Marks marks) {
     ByteReader body = new ByteReader(mark.body());
-    long agoMillis = Math.clamp(System.currentTimeMillis() - mark.number(), 0, MOST_DELAY_MILLIS);
+    long agoMillis = Math.max(0, System.nanoTime() - mark.number()) / 1_000_000;
     marks.mark(mark.text(), body.readBoolean(), agoMillis, body.readVarLong());
   }
 

@@ -72,8 +72,9 @@ record Cores(long atMillis, long engineMillis, long nodeMillis, Ticks host) {
     if (millis > STOPPED_MILLIS) return deal(engine, node, 0, 0, left, Use.STOPPED);
     long disk = Math.clamp(Math.round(perTick * (host.disk - then.host.disk)), 0, left);
     long taken = Math.round(perTick * (host.taken - then.host.taken));
-    long others = Math.clamp(taken - engine - node, 0, left - disk);
     Use reason = idle == Use.STOPPED && engine > 0 ? Use.FEW_THREADS : idle;
+    // Other programs take nothing from a node that waits anyway.
+    long others = reason == Use.FEW_THREADS ? Math.clamp(taken - engine - node, 0, left - disk) : 0;
     return deal(engine, node, disk, others, left - disk - others, reason);
   }
 

@@ -93,12 +93,13 @@ class SheetTest {
                 "cpu2 60 0 0 25 15 0 0 0 0 0",
                 "cpu3 25 0 0 75 0 0 0 0 0 0",
                 "intr 5"));
-    Usage usage =
-        new Cores(1000, 1000, 200, ticks)
-            .since(new Cores(0, 0, 0, Cores.Ticks.NONE), 3, Use.OWN_SITE);
+    Cores before = new Cores(0, 0, 0, Cores.Ticks.NONE);
+    Cores after = new Cores(1000, 1000, 200, ticks);
+    assertEquals(1500, after.since(before, 3, Use.OWN_SITE).of(Use.OWN_SITE));
+    Usage usage = after.since(before, 3, Use.FEW_THREADS);
     assertEquals(
         List.of(1000L, 200L, 300L, 300L, 1200L),
-        List.of(Use.COMPUTING, Use.NODE, Use.DISK, Use.OTHER_PROGRAMS, Use.OWN_SITE).stream()
+        List.of(Use.COMPUTING, Use.NODE, Use.DISK, Use.OTHER_PROGRAMS, Use.FEW_THREADS).stream()
             .map(usage::of)
             .toList());
   }

@@ -176,7 +176,7 @@ export async function timelinePage(view) {
   return [
     heading(
       `Round ${timeline.id}`,
-      timeline.reason ? `It was refused: ${sentence(timeline.reason)} ` : 'It was published. ',
+      timeline.reason ? `${sentence(`it was refused: ${timeline.reason}`)} ` : 'It was published. ',
       link(href('rounds'), 'All rounds'),
     ),
     figures(
