@@ -34,7 +34,7 @@ record Tabulation(
       String name = names.apply(site);
       Sheet sheet = chronicle.sheets().get(site);
       List<Sheet.Stage> stages =
-          sheet != null ? sheet.stages() : chronicle.watch().stages(site, name, refusal == null);
+          sheet != null ? stagesOf(sheet) : chronicle.watch().stages(site, name, refusal == null);
       sites.put(name, site(site, sheet, stages));
       String where = HubSite.isHub(site) ? "hub" : "banks";
       if (sheet != null && !HubSite.isHub(site)) banks = banks.plus(sheet.usage());
@@ -59,6 +59,13 @@ record Tabulation(
         sites,
         banks.shares(),
         refusal == null ? new Limit(chronicle, names).count().orElse(null) : null);
+  }
+
+  /** A bank that was out of reach works on until it hears of the refusal. */
+  private List<Sheet.Stage> stagesOf(Sheet sheet) {
+    return refusal == null
+        ? sheet.stages()
+        : sheet.stages().stream().flatMap(stage -> stage.until(millis).stream()).toList();
   }
 
   private Timeline.Site site(int site, @Nullable Sheet sheet, List<Sheet.Stage> stages) {

@@ -1,10 +1,10 @@
 package org.crosscut.hub.timeline;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.crosscut.protocol.control.Outlook;
 import org.crosscut.protocol.timeline.Sheet;

@@ -69,6 +69,16 @@ class TabulationTest {
   }
 
   @Test
+  void workAfterARefusalIsLeftOut() {
+    Chronicle round =
+        EMPTY
+            .with(0, sheet(0, 1000, 70_000, 0, Use.STOPPED))
+            .with(1, sheet(1, 65_000, 66_000, 0, Use.COMPUTING));
+    Timeline.Phase read = table(round, "cancelled").phases().getFirst();
+    assertEquals(List.of(1, List.of("bank0")), List.of(read.machines(), read.unfinished()));
+  }
+
+  @Test
   void theLimitFollowsTheRoundsBytesLinksAndCores() {
     Map<Integer, Sheet.Upload> uploads =
         Map.of(0, new Sheet.Upload(750_000_000, 25_000_000), 1, new Sheet.Upload(9000, 0));
@@ -85,7 +95,8 @@ class TabulationTest {
   @Test
   void allQuestionsTogetherAllowHalfOfTheSpareBytesAtMost() {
     for (long spare : List.of(0L, 3000L, 50_000L, 1L << 32)) {
-      Watch committed = Watch.NONE.after(outlook("read", spare), 1000).after(outlook("done", null), 1100);
+      Watch committed =
+          Watch.NONE.after(outlook("read", spare), 1000).after(outlook("done", null), 1100);
       Chronicle round = EMPTY.with(committed);
       long allowed = 0;
       for (long now = 0; now < 600_000; now += 100) {

@@ -1,18 +1,18 @@
 package org.crosscut.protocol.control;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.crosscut.protocol.control.HubState.Current;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the sites stand, as the publishing hub's leader hears it. Nothing is decided by it.
  *
  * @param round the one that is running, or 0
  * @param sites by number, this hub included
- * @param spareBytes of the round's bound, beyond all that is sent, queued or kept. It is
- *     absent once the round is committed, since banks then stop counting their vertices.
+ * @param spareBytes of the round's bound, beyond all that is sent, queued or kept. It is absent
+ *     once the round is committed, since banks then stop counting their vertices.
  */
 public record Outlook(long round, SortedMap<Integer, Site> sites, @Nullable Long spareBytes) {
   public static final String DONE = "done";

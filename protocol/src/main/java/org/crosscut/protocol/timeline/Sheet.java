@@ -3,6 +3,7 @@ package org.crosscut.protocol.timeline;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One site's time in one round, from its first reading on. Its size follows the stages and the
@@ -60,6 +61,20 @@ public record Sheet(
 
     public long busyMillis() {
       return spells.stream().mapToLong(spell -> spell.to() - spell.from()).sum();
+    }
+
+    /** As far as it had got by then. Its costs stay whole. */
+    public Optional<Stage> until(long millis) {
+      List<Spell> before =
+          spells.stream()
+              .filter(spell -> spell.from() < millis)
+              .map(spell -> new Spell(spell.from(), Math.min(spell.to(), millis)))
+              .toList();
+      if (before.isEmpty()) return Optional.empty();
+      List<Long> inTime = ends.stream().filter(end -> end <= millis).toList();
+      boolean over = finished && endedMillis() <= millis;
+      return Optional.of(
+          new Stage(name, before, inTime, last, over, runs, breaks, cpuMillis, usage));
     }
 
     Stage shifted(long millis) {

@@ -122,7 +122,9 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     pipe.post(new Frame(Kind.MARK, run, System.nanoTime(), stage, body));
   }
 
-  /** The node's end of a mark's way, on which it may have waited. Both ends have the host's clock. */
+  /**
+   * The node's end of a mark's way, on which it may have waited. Both ends have the host's clock.
+   */
   static void forward(Frame mark, Marks marks) {
     ByteReader body = new ByteReader(mark.body());
     long agoMillis = Math.max(0, System.nanoTime() - mark.number()) / 1_000_000;
