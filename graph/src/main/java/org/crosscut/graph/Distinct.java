@@ -1,9 +1,7 @@
 package org.crosscut.graph;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import org.crosscut.base.Hoist;
 
 /**
@@ -59,24 +57,6 @@ public final class Distinct {
   /** Adds one. No other thread may add any with the same quotient by 32 meanwhile. */
   public void add(int id) {
     words[id >> SHIFT] |= 1L << (id & (Integer.SIZE - 1));
-  }
-
-  /** The same ids, open to more. */
-  Distinct copy() {
-    Distinct copy = new Distinct((words.length - 1) << SHIFT);
-    Arrays.setAll(copy.words, i -> Integer.toUnsignedLong((int) words[i]));
-    return copy;
-  }
-
-  /** The ids that another lacks, ascending. */
-  int[] without(Distinct other) {
-    IntArrayList ids = new IntArrayList();
-    for (int i = 0; i < words.length; i++) {
-      for (int bits = (int) (words[i] & ~other.words[i]); bits != 0; bits &= bits - 1) {
-        ids.add(i << SHIFT | Integer.numberOfTrailingZeros(bits));
-      }
-    }
-    return ids.toIntArray();
   }
 
   /** Takes out the ids in {@code [from, to)}. */

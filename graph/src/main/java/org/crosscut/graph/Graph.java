@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One rank's part of an undirected weighted graph, in rows.
  *
  * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices.
- * The rest are the <em>halo</em>: their neighbours that other ranks own. Both are in global order.
+ * The rest are the <em>halo</em>: their neighbours that other ranks own. Both are in global order, but for a few last ones that a {@link GraphPatch} has brought.
  * Each owned vertex has a row with all its edges, sorted by the neighbour's global id, without
  * loops or repeats. An edge stands in both its ends' rows with the same weight.
  *
@@ -305,12 +305,12 @@ public final class Graph {
 
   /** For a halo slot this is a search, and too slow for a pass over the entries. */
   public int globalId(int slot) {
-    return slot < owned() ? first + slot : halo.globalId(slot);
+    return halo.globalId(slot);
   }
 
   /** Whether the first slot has the lower global id. */
   public boolean precedes(int slot, int other) {
-    return halo.place(slot) < halo.place(other);
+    return halo.precedes(slot, other);
   }
 
   /** A new array of the weighted degrees by slot. Halo slots are zero until refreshed. */

@@ -11,7 +11,7 @@ import org.crosscut.base.codec.FormatException;
 
 /**
  * New entries and new weights for a graph that a {@link GraphWriter} has made. Only the pages that
- * they touch are made again, and the others' targets are renumbered if the halo grows.
+ * they touch are made again.
  *
  * <pre>
  * Change = rowInPage:12 neighbour:31 entryCode:12
@@ -58,51 +58,45 @@ public final class GraphPatch {
   }
 
   /**
-   * The patched graph, which takes the other's place: that cannot be read afterwards. Owned slots
-   * stay, and the halo's may move. Collective.
+   * The patched graph, which takes the other's place: that cannot be read afterwards. All slots
+   * stay, and a few may follow. Collective.
    */
   public Graph apply() {
-    Halo halo = graph.halo().with(neighbours.toIntArray());
-    Shift shift = new Shift(graph.halo().slotsAfterNewcomers(halo), graph.slots());
-    int pages = changes.length;
+    Halo halo = graph.halo();
+    halo.add(neighbours.toIntArray());
     long touched = (long) neighbours.size() * Graph.PAGE_ROWS;
-    Shelf targets =
-        shift.isNone() ? new Shelf(old.target(), touched) : new Shelf(pages, old.count());
+    Shelf targets = new Shelf(old.target(), touched);
     Shelf weights = new Shelf(old.weight(), touched);
     GraphWriter writer = new GraphWriter(graph.team(), graph.partition(), halo, targets, weights);
     Pool<Page> scratch = new Pool<>(Page::new);
     Parallel.forEach(
-        pages,
+        changes.length,
         index ->
             scratch.use(page -> {
               int from = index * Graph.PAGE_ROWS;
               int to = from + Math.min(Graph.PAGE_ROWS, graph.owned() - from);
               int[] start = Arrays.copyOfRange(old.start(), from, to + 1);
-              int size = start[to - from] - start[0];
-              boolean isTouched = !changes[index].isEmpty();
-              if (isTouched || !shift.isNone()) {
-                page.target = IntArrays.grow(page.target, size + changes[index].size(), 0);
-                old.target().read(index, page.coder, 0, size, page.target, 0);
-                shift.inPlace(page.target, size);
-                if (isTouched) size = change(index, halo, start, page, weights);
+              if (!changes[index].isEmpty()) {
+                int size = change(index, halo, start, page);
                 targets.put(index, page.coder.write(page.target, 0, size));
+                weights.put(index, page.coder.write(page.code, 0, size));
               }
               writer.count(from, to, start, 0);
             }));
-    if (!shift.isNone()) old.target().close();
     return writer.finish();
   }
 
   /** Makes a page's changes, from its end backwards, and returns its new size. */
-  private int change(int index, Halo halo, int[] start, Page page, Shelf weights) {
+  private int change(int index, Halo halo, int[] start, Page page) {
     long[] keys = changes[index].toLongArray();
     Arrays.sort(keys);
     int[] slot = new int[keys.length];
-    Arrays.setAll(slot, i -> (int) (keys[i] >>> EntryCode.BITS) & Integer.MAX_VALUE);
-    halo.toSlotsInPlace(slot, 0, slot.length);
+    Arrays.setAll(slot, i -> halo.slotOf((int) (keys[i] >>> EntryCode.BITS) & Integer.MAX_VALUE));
     int base = start[0];
     int unmoved = start[start.length - 1] - base;
     int end = unmoved + keys.length;
+    page.target = IntArrays.grow(page.target, end, 0);
+    old.target().read(index, page.coder, 0, unmoved, page.target, 0);
     page.code = IntArrays.grow(page.code, end, 0);
     old.weight().read(index, page.coder, 0, unmoved, page.code, 0);
     int[] target = page.target;
@@ -119,7 +113,7 @@ public final class GraphPatch {
       }
       int first = start[row] - base;
       int after = Math.min(unmoved, start[row + 1] - base);
-      while (after > first && halo.place(target[after - 1]) > halo.place(slot[i])) after--;
+      while (after > first && halo.precedes(slot[i], target[after - 1])) after--;
       free -= unmoved - after;
       System.arraycopy(target, after, target, free, unmoved - after);
       System.arraycopy(code, after, code, free, unmoved - after);
@@ -135,9 +129,7 @@ public final class GraphPatch {
       before += added[row];
       start[row] += before;
     }
-    int size = unmoved + end - free;
-    weights.put(index, page.coder.write(code, 0, size));
-    return size;
+    return unmoved + end - free;
   }
 
   /** An entry has at most one change from each of its two banks. */
@@ -145,42 +137,6 @@ public final class GraphPatch {
     for (int j = i + 1; j < keys.length && (keys[i] ^ keys[j]) >>> EntryCode.BITS == 0; j++) {
       if (((keys[i] ^ keys[j]) & EntryCode.PAID) == 0) {
         throw new FormatException("a bank has patched one pair twice");
-      }
-    }
-  }
-
-  /** From the old slots to the new: each moves up by the newcomers before it. */
-  private static final class Shift {
-    /** For each newcomer the old slot that follows it, and then a number beyond all. */
-    private final int[] next;
-
-    /** By block of slots, the newcomers before it. Few blocks have one. */
-    private final int[] before;
-
-    private final int blockBits;
-
-    Shift(int[] following, int slots) {
-      this.next = Arrays.copyOf(following, following.length + 1);
-      next[following.length] = Integer.MAX_VALUE;
-      int blocks = Math.clamp(32L * following.length, 1, 1 << 20);
-      this.blockBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots / blocks);
-      this.before = new int[(slots >>> blockBits) + 1];
-      for (int block = 0, count = 0; block < before.length; block++) {
-        while (next[count] <= block << blockBits) count++;
-        before[block] = count;
-      }
-    }
-
-    boolean isNone() {
-      return next.length == 1;
-    }
-
-    void inPlace(int[] slot, int size) {
-      Hoist.arrays(slot, next, before);
-      for (int e = 0; e < size; e++) {
-        int count = before[slot[e] >>> blockBits];
-        while (next[count] <= slot[e]) count++;
-        slot[e] += count;
       }
     }
   }

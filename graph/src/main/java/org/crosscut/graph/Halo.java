@@ -1,5 +1,7 @@
 package org.crosscut.graph;
 
+import org.crosscut.bsp.Collectives;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.crosscut.bsp.Team;
  * The ids of other ranks that this one reads, with the means to fetch their values. Their slots
  * follow the owned ones, in the order of the ids. Both sides know them as sets of bits, which is
  * three bits for each id of the whole range. Making it and each refresh are collective.
+ *
+ * <p>Ids that are {@linkplain #add added} later have the last slots, as a halo of their own.
  */
 public final class Halo {
   /** The values of so many of an owner's ids are coded together, as one <em>stretch</em>. */
@@ -33,6 +37,11 @@ public final class Halo {
   private final int first;
   private final int owned;
   private final Distinct ids;
+
+  /** The slot of the first of them. */
+  private final int base;
+
+  private @Nullable Halo late;
 
   /** How many are below the owned ones. */
   private final int below;
@@ -55,6 +64,11 @@ public final class Halo {
 
   /** Takes over the ids, which may include owned ones. A team of one does not look at them. */
   public Halo(Team team, Partition partition, Distinct named) {
+    this(team, partition, named, partition.count(team.rank()));
+  }
+
+  private Halo(Team team, Partition partition, Distinct named, int base) {
+    this.base = base;
     this.team = team;
     this.partition = partition;
     this.first = partition.first(team.rank());
@@ -67,16 +81,27 @@ public final class Halo {
     this.served = Parallel.map(wanted.length, rank -> served(wanted[rank]));
   }
 
-  /** A halo with these ids too. Collective. */
-  Halo with(int[] more) {
-    Distinct all = ids.copy();
-    all.addAll(more, 0, team.size() == 1 ? 0 : more.length);
-    return new Halo(team, partition, all);
+  /** Gives slots to those of the ids that have none, and moves no other. Collective, and once. */
+  void add(int[] more) {
+    int[] newcomers = Arrays.stream(more).filter(id -> !isOwned(id) && !has(id)).toArray();
+    if (Collectives.sum(team, newcomers.length) == 0) return;
+    Distinct named = new Distinct(partition.total());
+    named.addAll(newcomers, 0, newcomers.length);
+    late = new Halo(team, partition, named, slots());
   }
 
-  /** For each id that only a larger halo has, the first slot here with a higher one. */
-  int[] slotsAfterNewcomers(Halo larger) {
-    return Arrays.stream(larger.ids.without(ids)).map(id -> owned + ids.numberOf(id)).toArray();
+  private boolean isOwned(int id) {
+    return id >= first && id - first < owned;
+  }
+
+  private boolean has(int id) {
+    return ids.oneIfHas(id) > 0;
+  }
+
+  /** Of an id that is owned or in the halo. */
+  int slotOf(int id) {
+    if (isOwned(id)) return id - first;
+    return late == null || has(id) ? base + ids.numberOf(id) : late.slotOf(id);
   }
 
   /** As bits, or as a list if that is shorter. */
@@ -122,30 +147,37 @@ public final class Halo {
 
   /** Owned ones included. */
   public int slots() {
-    return owned + ids.count();
+    return late == null ? base + ids.count() : late.slots();
   }
 
   private int firstSlot(int rank) {
-    return owned + ids.numberOf(partition.first(rank));
+    return base + ids.numberOf(partition.first(rank));
   }
 
   private int firstSlot(int rank, int stretch) {
     long before = Math.min((long) stretch * STRETCH, partition.count(rank));
-    return owned + ids.numberOf(partition.first(rank) + (int) before);
+    return base + ids.numberOf(partition.first(rank) + (int) before);
   }
 
-  /** Of a slot that is not owned. */
   int globalId(int slot) {
-    return ids.id(slot - owned);
+    if (slot < owned) return first + slot;
+    return late != null && slot >= late.base ? late.globalId(slot) : ids.id(slot - base);
+  }
+
+  /** Whether the first slot has the lower global id. */
+  boolean precedes(int slot, int other) {
+    return late != null && Math.max(slot, other) >= late.base
+        ? globalId(slot) < globalId(other)
+        : place(slot) < place(other);
   }
 
   /** A number that ascends with the slot's global id. */
-  int place(int slot) {
+  private int place(int slot) {
     int isBelow = ~(slot - owned) & (slot - owned - below);
     return slot - ((owned + below) & isBelow >> 31);
   }
 
-  /** Replaces each id in {@code [from, to)}, which is owned or in the halo, by its slot. */
+  /** Replaces each id in {@code [from, to)}, which is owned or was first named, by its slot. */
   public void toSlotsInPlace(int[] values, int from, int to) {
     if (team.size() == 1) {
       return;
@@ -199,6 +231,7 @@ public final class Halo {
           }
           unpack(values, count, scratch, in);
         });
+    if (late != null) late.refresh(values);
   }
 
   /** A stretch has the changed ids' places among those served, and then their values. */
@@ -220,6 +253,7 @@ public final class Halo {
           }
           unpack(values, count, scratch, in);
         });
+    if (late != null) late.refreshChanged(values, changed);
   }
 
   private static int listChanged(long[] served, long[] changed, int stretch, Scratch into) {

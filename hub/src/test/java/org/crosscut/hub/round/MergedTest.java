@@ -95,7 +95,7 @@ class MergedTest {
               Graph.build(team, tiling.vertices(), team.rank() == 0 ? List.of(all) : List.of());
           assertArrayEquals(expected.start(), found.start());
           int entries = expected.entries();
-          assertTrue(Arrays.equals(expected.target(), 0, entries, found.target(), 0, entries));
+          assertArrayEquals(neighbours(expected), neighbours(found));
           assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
           assertEquals(expected.slots(), found.slots());
           assertHaloIsServed(found);
@@ -208,11 +208,22 @@ class MergedTest {
     assertThrows(Aborted.class, () -> merge(Team.SOLO));
   }
 
+  private static int[] neighbours(Graph graph) {
+    return Arrays.stream(graph.target(), 0, graph.entries()).map(graph::globalId).toArray();
+  }
+
   private static void assertHaloIsServed(Graph graph) {
     int[] ids = IntStream.range(0, graph.slots()).map(graph::globalId).toArray();
     int[] heard = Arrays.copyOf(Arrays.copyOf(ids, graph.owned()), ids.length);
     graph.refresh(heard);
     assertArrayEquals(ids, heard);
+    Arrays.fill(heard, graph.owned(), heard.length, 0);
+    graph.refreshChanged(heard, changed -> IntStream.range(0, graph.owned()).forEach(changed));
+    assertArrayEquals(ids, heard);
+    for (int slot = 1; slot < ids.length; slot++) {
+      int other = ids.length - slot;
+      assertEquals(ids[slot] < ids[other], graph.precedes(slot, other));
+    }
   }
 
   private void assertPaidByOtherBanks(Merged merged) {
