@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * One rank's part of an undirected weighted graph, in rows.
  *
  * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices.
- * The rest are the <em>halo</em>: their neighbours that other ranks own. Both are in global order, but for a few last ones that a {@link GraphPatch} has brought.
- * Each owned vertex has a row with all its edges, sorted by the neighbour's global id, without
- * loops or repeats. An edge stands in both its ends' rows with the same weight.
+ * The rest are the <em>halo</em>: their neighbours that other ranks own. Both are in global order,
+ * but for a few last ones that a {@link GraphPatch} has brought. Each owned vertex has a row with
+ * all its edges, sorted by the neighbour's global id, without loops or repeats. An edge stands in
+ * both its ends' rows with the same weight.
  *
  * <p>A large graph is <em>packed</em>, at under four bytes an entry and off the heap, and is read
  * through {@link Rows}. A small one may be in arrays, which can also be read directly and must not

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.base.codec.FormatException;
@@ -28,6 +27,7 @@ public final class GraphPatch {
   private final LongArrayList[] changes;
 
   private final IntArrayList neighbours = new IntArrayList();
+  private final long[] touched;
 
   /** One thread's copy of a page, which grows in place. */
   private static final class Page {
@@ -40,6 +40,7 @@ public final class GraphPatch {
     this.graph = graph;
     this.old = graph.columns();
     this.changes = new LongArrayList[old.isCoded().length];
+    this.touched = new long[Math.ceilDiv(graph.owned(), Long.SIZE)];
     Arrays.setAll(changes, _ -> new LongArrayList());
   }
 
@@ -55,6 +56,12 @@ public final class GraphPatch {
     changes[row / Graph.PAGE_ROWS].add(
         (long) (row % Graph.PAGE_ROWS) << ROW_SHIFT | (long) neighbour << EntryCode.BITS | code);
     neighbours.add(neighbour);
+    touched[row / Long.SIZE] |= 1L << row;
+  }
+
+  /** A bit for each owned vertex whose row it changes. */
+  public long[] touched() {
+    return touched;
   }
 
   /**
@@ -64,9 +71,9 @@ public final class GraphPatch {
   public Graph apply() {
     Halo halo = graph.halo();
     halo.add(neighbours.toIntArray());
-    long touched = (long) neighbours.size() * Graph.PAGE_ROWS;
-    Shelf targets = new Shelf(old.target(), touched);
-    Shelf weights = new Shelf(old.weight(), touched);
+    long entries = (long) neighbours.size() * Graph.PAGE_ROWS;
+    Shelf targets = new Shelf(old.target(), entries);
+    Shelf weights = new Shelf(old.weight(), entries);
     GraphWriter writer = new GraphWriter(graph.team(), graph.partition(), halo, targets, weights);
     Pool<Page> scratch = new Pool<>(Page::new);
     Parallel.forEach(

@@ -1,7 +1,5 @@
 package org.crosscut.graph;
 
-import org.crosscut.bsp.Collectives;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,8 +10,10 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of other ranks that this one reads, with the means to fetch their values. Their slots

@@ -33,33 +33,20 @@ public final class Solver {
    */
   public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
     progress.stage("components");
-    return solve(graph, Survey.begin(graph), k, method, Multilevel::cluster, seed, progress);
+    return solve(Groundwork.of(graph, k), method, Multilevel::cluster, seed, progress);
   }
 
-  /**
-   * The same for a sparsifier, whose clusters must come near those of its graph. The caller has
-   * {@linkplain Survey#begin begun} the survey, and that stage.
-   */
+  /** The same for a sparsifier, whose clusters must come near those of its graph. */
   public static Solution solveSample(
-      Graph graph, Survey survey, int k, Method method, long seed, Progress progress) {
-    return solve(graph, survey, k, method, Runs::cluster, seed, progress);
+      Groundwork groundwork, Method method, long seed, Progress progress) {
+    return solve(groundwork, method, Runs::cluster, seed, progress);
   }
 
   private static Solution solve(
-      Graph graph,
-      Survey survey,
-      int k,
-      Method method,
-      Clustering multilevel,
-      long seed,
-      Progress progress) {
-    if (k < 1) {
-      throw new IllegalArgumentException("k must be at least 1, got " + k);
-    }
-    if (graph.partition().total() == 0) {
-      throw new Refusal("there is nothing to cluster: no pair of accounts has a positive weight");
-    }
-    Islands islands = Islands.split(graph, survey, k, () -> survey.share(graph));
+      Groundwork groundwork, Method method, Clustering multilevel, long seed, Progress progress) {
+    Graph graph = groundwork.graph();
+    Islands islands = groundwork.islands();
+    int k = groundwork.k();
     if (islands.clusteredVertices() < k) {
       throw new Refusal(whyTooFew(graph, islands, k));
     }
@@ -74,7 +61,7 @@ public final class Solver {
               islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
               islands.count());
     } else {
-      solution = multilevel.of(graph, survey, islands, k, seed, progress);
+      solution = multilevel.of(graph, groundwork.survey(), islands, k, seed, progress);
     }
     islands.labelInPlace(graph, solution.label(), k);
 

@@ -1,7 +1,8 @@
 /**
  * The mathematics. Nothing here does I/O; ranks talk only through a {@link org.crosscut.bsp.Team}.
  *
- * <p>{@link org.crosscut.spectral.Solver} clusters a whole graph by either method.
+ * <p>{@link org.crosscut.spectral.Solver} clusters a whole graph by either method, on its {@link
+ * org.crosscut.spectral.Groundwork}.
  *
  * <ul>
  *   <li>{@code sparsify}: thins a bank's edges.

@@ -40,9 +40,8 @@ record Merged(
     }
   }
 
-  /** With the patches that these indexes name. It takes this one's place. Collective. */
-  Merged patched(List<Upload> indexes, Delivery delivery) {
-    Graph patched = Patches.apply(this, indexes, delivery);
+  /** With the graph that the {@link Patches} of these indexes have made of its own. */
+  Merged patched(Graph patched, List<Upload> indexes, Delivery delivery) {
     return new Merged(layout, tiling, delivery.entries(), termsOf(indexes), patched, ghosts, runs);
   }
 

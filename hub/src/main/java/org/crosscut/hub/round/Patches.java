@@ -4,11 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Column;
 import org.crosscut.graph.EntryCode;
-import org.crosscut.graph.Graph;
 import org.crosscut.graph.GraphPatch;
 import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Upload;
@@ -37,11 +37,9 @@ final class Patches {
     Arrays.setAll(toOwner, _ -> new IntArrayList());
   }
 
-  /** The graph with all that these indexes add, which takes the other's place. Collective. */
-  static Graph apply(Merged merged, List<Upload> indexes, Parts parts) {
-    if (indexes.stream().noneMatch(index -> index.terms().isPatched())) {
-      return merged.graph();
-    }
+  /** All that these indexes add to the graph, if anything. Collective. */
+  static Optional<GraphPatch> of(Merged merged, List<Upload> indexes, Parts parts) {
+    if (indexes.stream().noneMatch(index -> index.terms().isPatched())) return Optional.empty();
     Patches patches = new Patches(merged);
     patches.read(indexes, parts);
     patches.findGhosts();
@@ -51,7 +49,7 @@ final class Patches {
         patch.set(entries[i], entries[i + 1], entries[i + 2]);
       }
     }
-    return patch.apply();
+    return Optional.of(patch);
   }
 
   private void read(List<Upload> indexes, Parts parts) {

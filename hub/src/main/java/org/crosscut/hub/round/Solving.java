@@ -8,12 +8,12 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.spectral.Groundwork;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.pass.Survey;
@@ -24,8 +24,8 @@ import org.crosscut.spectral.pass.Survey;
  * <p>A later attempt takes the last one's graph and solution, if the team is the same and the
  * indexes name the same parts. No step depends on when a message came, so a rank can be replayed.
  *
- * <p>The rows are built while the banks measure their samples, and then patched. Only a graph whose
- * samples have all passed is solved.
+ * <p>The rows are built and surveyed while the banks measure their samples, and then patched. Only
+ * a graph whose samples have all passed is solved.
  */
 final class Solving {
   /** The graph of the uploads, its solution, and what the banks said of both. */
@@ -34,9 +34,11 @@ final class Solving {
   /** The search for rings needs the survey again. */
   record Fresh(Solution solution, Survey survey) {}
 
+  private record Ready(Merged merged, Groundwork groundwork) {}
+
   private final RoundSpec spec;
   private final Team team;
-  private final Kept<Merged> keptMerged = new Kept<>();
+  private final Kept<Ready> keptMerged = new Kept<>();
   private final Kept<Fresh> keptSolution = new Kept<>();
 
   Solving(RoundSpec spec, Team team) {
@@ -56,19 +58,18 @@ final class Solving {
     progress.expect(HubMemory.bytes(spec, vertices, layout.ghosts().total(), team.size()));
     try (Aside<List<Upload>> indexes = new Aside<>("indexes", () -> admit(courier, layout))) {
       Delivery delivery = new Delivery(spec.round(), courier, layout, indexes::await);
-      Merged merged = merge(delivery, indexes::await, progress);
+      Ready ready = merge(delivery, indexes::await, progress);
+      Merged merged = ready.merged;
       try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-        Fresh fresh = keptSolution.get(team, null, () -> cluster(merged.graph(), progress));
+        Fresh fresh = keptSolution.get(team, null, () -> cluster(ready.groundwork, progress));
         return new Solved(indexes.await(), merged, fresh, history.await());
       }
     }
   }
 
-  private Fresh cluster(Graph graph, Progress progress) {
-    progress.stage("components");
-    Survey survey = Survey.begin(graph);
+  private Fresh cluster(Groundwork groundwork, Progress progress) {
     return new Fresh(
-        Solver.solveSample(graph, survey, spec.k(), spec.method(), spec.seed(), progress), survey);
+        Solver.solveSample(groundwork, spec.method(), spec.seed(), progress), groundwork.survey());
   }
 
   private List<Upload> admit(Courier courier, Layout layout) {
@@ -98,24 +99,35 @@ final class Solving {
    * The first try may give the graph of an earlier attempt's uploads, or of a sample that was then
    * drawn again.
    */
-  private Merged merge(Delivery first, Supplier<List<Upload>> indexes, Progress progress) {
+  private Ready merge(Delivery first, Supplier<List<Upload>> indexes, Progress progress) {
     for (int tries = 0; tries < 2; tries++) {
       Delivery delivery = tries == 0 ? first : first.asNamedBy(indexes.get());
-      Merged merged =
+      Ready ready =
           keptMerged.get(
               team,
               delivery.layout().headers(),
               () -> {
                 keptSolution.drop();
-                return Merged.of(team, delivery, progress).patched(indexes.get(), delivery);
+                return prepare(delivery, indexes, progress);
               });
-      if (merged.isOf(indexes.get())) {
-        return merged;
+      if (ready.merged.isOf(indexes.get())) {
+        return ready;
       }
       keptMerged.drop();
-      merged.discard();
+      ready.merged.discard();
     }
     throw new FormatException(
         "expected the parts that the uploads' indexes name, found another hash");
+  }
+
+  private Ready prepare(Delivery delivery, Supplier<List<Upload>> indexes, Progress progress) {
+    Merged merged = Merged.of(team, delivery, progress);
+    progress.stage("components");
+    Groundwork ahead = Groundwork.of(merged.graph(), spec.k());
+    progress.stage("measure at banks");
+    List<Upload> passed = indexes.get();
+    progress.stage("patch");
+    Groundwork patched = Patches.of(merged, passed, delivery).map(ahead::patched).orElse(ahead);
+    return new Ready(merged.patched(patched.graph(), passed, delivery), patched);
   }
 }

@@ -42,6 +42,7 @@ import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.spectral.Groundwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -254,7 +255,23 @@ class MergedTest {
 
   private Merged merge(Team team) {
     Delivery delivery = delivery(() -> {});
-    return Merged.of(team, delivery, Progress.NONE).patched(indexes(layout()), delivery);
+    Merged merged = Merged.of(team, delivery, Progress.NONE);
+    List<Upload> indexes = indexes(layout());
+    Groundwork ahead = Groundwork.of(merged.graph(), 1);
+    Groundwork patched = Patches.of(merged, indexes, delivery).map(ahead::patched).orElse(ahead);
+    assertIsAsIfAnew(patched);
+    return merged.patched(patched.graph(), indexes, delivery);
+  }
+
+  private static void assertIsAsIfAnew(Groundwork found) {
+    Graph graph = found.graph();
+    Groundwork anew = Groundwork.of(graph, found.k());
+    assertArrayEquals(anew.survey().entriesInBin(), found.survey().entriesInBin());
+    for (int v = 0; v < graph.slots(); v++) {
+      assertEquals(anew.survey().degree(v), found.survey().degree(v));
+      if (v < graph.owned()) assertEquals(anew.survey().top(v), found.survey().top(v));
+    }
+    assertArrayEquals(anew.islands().members(), found.islands().members());
   }
 
   private List<Parts.Part> pagesOf(Team team) {

@@ -54,6 +54,10 @@ class SolvingTest {
   private static final Roster ROSTER = new Roster(1, new int[ROWS], new int[1][0]);
   private static final int SAMPLE = 4;
   private static final int OTHER = 5;
+
+  /** The first stage that only a sample which has passed may reach. */
+  private static final String SOLVING = "trees and rings";
+
   private static final UploadTerms PATCHED = new UploadTerms(UploadTerms.Pages.WHOLE, 1);
 
   private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
@@ -97,7 +101,7 @@ class SolvingTest {
     assertEquals(entries(SAMPLE), solve());
     assertEquals(entries(SAMPLE), solve());
     assertEquals(1, Collections.frequency(stages, "merge"));
-    assertEquals(1, Collections.frequency(stages, "components"));
+    assertEquals(1, Collections.frequency(stages, SOLVING));
   }
 
   @Test
@@ -106,7 +110,7 @@ class SolvingTest {
     assertEquals(entries(SAMPLE), solve());
     sendIndex(sendPage(OTHER), 0.3);
     assertEquals(entries(OTHER), solve());
-    assertEquals(2, Collections.frequency(stages, "components"));
+    assertEquals(2, Collections.frequency(stages, SOLVING));
   }
 
   @Test
@@ -117,7 +121,7 @@ class SolvingTest {
     sendIndex(Upload.TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, 0));
     assertEquals(entries(OTHER), solve());
     assertEquals(entries(OTHER), solve());
-    assertEquals(1, Collections.frequency(stages, "components"));
+    assertEquals(1, Collections.frequency(stages, SOLVING));
   }
 
   @Test
@@ -127,7 +131,7 @@ class SolvingTest {
     var _ = merging.thenRun(() -> sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, false)));
     assertEquals(entries(SAMPLE) + 2, solve());
     assertEquals(1, Collections.frequency(stages, "merge"));
-    assertEquals(1, Collections.frequency(stages, "components"));
+    assertEquals(1, Collections.frequency(stages, SOLVING));
   }
 
   @Test
@@ -149,7 +153,7 @@ class SolvingTest {
     sendIndex(Upload.TOPIC, page, 0.3, mended(9, true));
     sendIndex(Upload.FINAL_TOPIC, page, 0.6, mended(9, false));
     assertThrows(Refusal.class, this::solve);
-    assertEquals(0, Collections.frequency(stages, "components"));
+    assertEquals(0, Collections.frequency(stages, SOLVING));
     sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, true));
     assertThrows(FormatException.class, this::solve);
     sendIndex(Upload.FINAL_TOPIC, page, 0.3, UploadTerms.PLAIN);
@@ -164,7 +168,7 @@ class SolvingTest {
     assertEquals(entries(SAMPLE) + 2 + 4, solve());
     assertEquals(entries(SAMPLE) + 2 + 4, solve());
     assertEquals(1, Collections.frequency(stages, "merge"));
-    assertEquals(1, Collections.frequency(stages, "components"));
+    assertEquals(1, Collections.frequency(stages, SOLVING));
     Upload passed = Upload.open(courier.receive(0, Upload.TOPIC), 1, 0);
     ByteArrayOutputStream audit = new ByteArrayOutputStream();
     AuditGraph.writeCsv(AuditGraph.encode(SPEC, List.of(passed), courier), audit);
@@ -186,6 +190,15 @@ class SolvingTest {
     assertEquals(entries(SAMPLE), solve());
     sendIndex(Upload.TOPIC, page, 0.3, PATCHED, new byte[1]);
     assertThrows(FormatException.class, this::solve);
+  }
+
+  @Test
+  void aPatchThatJoinsIslandsLeavesNone() {
+    int[] rows = IntStream.range(0, ROWS - 1).toArray();
+    byte[] patch = new Patch(rows, IntStream.range(1, ROWS).toArray(), new int[ROWS - 1]).encode();
+    courier.send(1, Upload.partTopic(2), Upload.part(1, 0, 1, 2, patch));
+    sendIndex(Upload.TOPIC, sendPage(0), 0.3, PATCHED, patch);
+    assertEquals(entries(1), solve());
   }
 
   /** Gives these pairs of row 7 the weight two. */
@@ -242,8 +255,9 @@ class SolvingTest {
   }
 
   private void reach(String stage) {
-    stages.add(stage);
-    if (stage.equals("merge")) merging.complete(true);
+    // One solve may make several runs.
+    if (!stage.equals(SOLVING) || !stages.getLast().equals("refine")) stages.add(stage);
+    if (stage.equals("measure at banks")) merging.complete(true);
   }
 
   private static int entries(int reach) {

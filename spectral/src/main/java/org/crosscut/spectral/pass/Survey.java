@@ -1,5 +1,6 @@
 package org.crosscut.spectral.pass;
 
+import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -19,7 +20,7 @@ public final class Survey {
   /** A rounded number keeps eight bits of its mantissa, and is within 0.2%. */
   private static final int SHIFT = Float.SIZE - 1 - Character.SIZE;
 
-  private final char[] degree;
+  private char[] degree;
 
   /** Rounded down, so that it stays in its bin. */
   private final char[] top;
@@ -54,6 +55,30 @@ public final class Survey {
     graph.refresh(degree);
   }
 
+  /** Takes out the marked rows, which are about to change. Collective. */
+  public void forget(Graph graph, long[] marks) {
+    measureAgain(graph, marks, -1);
+  }
+
+  /** Puts them back as they are now, and shares their degrees. Collective. */
+  public void renew(Graph graph, long[] marks) {
+    degree = degree.length < graph.slots() ? Arrays.copyOf(degree, graph.slots()) : degree;
+    measureAgain(graph, marks, 1);
+    graph.refreshChanged(degree, marks);
+  }
+
+  private void measureAgain(Graph graph, long[] marks, int sign) {
+    Neighbours.Summand some =
+        (rows, bins) -> {
+          int[] start = rows.start();
+          for (int i = 0; i < rows.count(); i++) {
+            measure(rows.vertices()[i], rows.weight(), start[i], start[i + 1], bins);
+          }
+        };
+    double[] bins = Collectives.sum(graph.team(), Neighbours.sums(graph, marks, BINS, some));
+    Arrays.setAll(entriesInBin, bin -> entriesInBin[bin] + sign * bins[bin]);
+  }
+
   /** False if all edges on all ranks weigh something. */
   public boolean mayHaveZeros() {
     return entriesInBin[0] > 0;
@@ -64,17 +89,21 @@ public final class Survey {
     float[] weight = rows.weight();
     Hoist.arrays(start, weight, bins);
     for (int v = from; v < to; v++) {
-      double sum = 0;
-      int most = 0;
-      for (int e = start[v - from], end = start[v - from + 1]; e < end; e++) {
-        int bits = Float.floatToRawIntBits(weight[e]);
-        sum += weight[e];
-        most = Math.max(most, bits);
-        bins[bits >>> BIN_SHIFT]++;
-      }
-      degree[v] = (char) ((Float.floatToRawIntBits((float) sum) + (1 << (SHIFT - 1))) >>> SHIFT);
-      top[v] = (char) (most >>> SHIFT);
+      measure(v, weight, start[v - from], start[v - from + 1], bins);
     }
+  }
+
+  private void measure(int v, float[] weight, int from, int to, double[] bins) {
+    double sum = 0;
+    int most = 0;
+    for (int e = from; e < to; e++) {
+      int bits = Float.floatToRawIntBits(weight[e]);
+      sum += weight[e];
+      most = Math.max(most, bits);
+      bins[bits >>> BIN_SHIFT]++;
+    }
+    degree[v] = (char) ((Float.floatToRawIntBits((float) sum) + (1 << (SHIFT - 1))) >>> SHIFT);
+    top[v] = (char) (most >>> SHIFT);
   }
 
   public float degree(int slot) {

@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.Groundwork;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solver;
-import org.crosscut.spectral.pass.Survey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,8 +59,7 @@ class RunsTest {
         towns.edges(),
         inArrays -> {
           Graph graph = inArrays.packed();
-          return Solver.solveSample(
-                  graph, Survey.begin(graph), k, Method.MULTILEVEL, 1, Progress.NONE)
+          return Solver.solveSample(Groundwork.of(graph, k), Method.MULTILEVEL, 1, Progress.NONE)
               .label();
         });
   }
