@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify.draw;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Crossing;
@@ -27,30 +26,21 @@ import org.crosscut.spectral.sparsify.slow.SlowResistances;
  */
 public record Ends(
     int[] table, int own, CrossBankBound bound, SlowResistances slow, Budget budget) {
-  private static final int PRICING_SWEEPS = 2;
-  private static final float MAX_PRICE_MOVE = 4;
+  /** A price's code counts steps of 2<sup>this</sup> in its brief, and so spans 32 octaves. */
+  private static final int PRICE_SHIFT = 5;
 
-  /** A price's code counts steps of 2<sup>this</sup> in its brief, and so spans eight octaves. */
-  private static final int PRICE_SHIFT = 3;
-
-  private static final int FIRST_PRICE_CODE = 128;
+  private static final int FIRST_PRICE_CODE = 32;
   private static final int GRAIN = 1 << 16;
 
   /** Collective. */
   public static Ends of(Pairs share, SlowResistances slow, CrossBankBound bound, Budget budget) {
     Ends ends = new Ends(new int[share.vertices()], share.own(), bound, slow, budget);
     Parallel.forRange(share.vertices(), GRAIN, ends::fill);
-    byte[] price = new byte[share.own()];
-    for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
-      share.pass(tile -> ends.reprice(tile, price));
-      share.tiles().share(price);
-      Parallel.forRange(price.length, GRAIN, (from, to) -> adopt(price, from, to, ends.table));
-    }
+    Pricing.settle(share, ends);
     return ends;
   }
 
   private void fill(int from, int to) {
-
     for (int v = from; v < to; v++) {
       int lower =
           v < own
@@ -81,36 +71,16 @@ public record Ends(
     return (own - 1 - v & -(table[v] & 0xff00)) >>> 31;
   }
 
-  /** Slow resistances are left out, which can only make a price too high. */
-  private void reprice(Tile tile, byte[] price) {
-    if (tile.isOfGhosts()) {
-      return;
-    }
-    Rates rates = new Rates(this, tile);
-    Sums variance = new Sums(tile);
-    while (tile.next()) {
-      rates.readLocal(tile.size());
-      variancesInPlace(tile.size(), rates.local, rates.scale, tile.weight);
-      variance.add(tile, tile.weight, tile.weight);
-    }
-    for (int v = tile.from(), to = tile.to(), lowest = lowestPrice(); v < to; v++) {
-      // Variance falls as the root of the price at least, and faster as edges come to stay whole.
-      float excess = (float) variance.of(v) / budget.rowVariance();
-      float move = Float.isNaN(excess) ? 1 : excess * (float) Math.sqrt(excess);
-      move = Magnitudes.max(1 / MAX_PRICE_MOVE, Magnitudes.min(move, MAX_PRICE_MOVE));
-      int above = Magnitudes.brief(Magnitudes.value(priceIn(table[v], lowest)) * move) - lowest;
-      price[v] =
-          (byte) Math.max(0, Math.min((above + (1 << PRICE_SHIFT) / 2) >> PRICE_SHIFT, 0xff));
-    }
+  /** The code of an own account's price times a factor. */
+  byte priceTimes(int v, float factor, int lowestPrice) {
+    int above =
+        Magnitudes.brief(Magnitudes.value(priceIn(table[v], lowestPrice)) * factor) - lowestPrice;
+    return (byte) Math.max(0, Math.min((above + (1 << PRICE_SHIFT) / 2) >> PRICE_SHIFT, 0xff));
   }
 
-  private static void variancesInPlace(int size, float[] rate, float[] scale, float[] weight) {
-    Hoist.arrays(rate, scale, weight);
-    for (int i = 0; i < size; i++) {
-      float chance = Math.min(weight[i] * rate[i], 1);
-      float quantum = scale[i] / rate[i];
-      weight[i] = chance * (1 - chance) * quantum * quantum;
-    }
+  /** Takes the codes of all own accounts' prices. */
+  void adopt(byte[] price) {
+    Parallel.forRange(price.length, GRAIN, (from, to) -> adopt(price, from, to, table));
   }
 
   private static void adopt(byte[] price, int from, int to, int[] table) {

@@ -37,8 +37,9 @@ final class Fit {
   private static final float LEAST_PART = 0.25f;
 
   /**
-   * What a ghost that is vouched for may gain, as a part of the limit on its error. One raised edge
-   * takes up to about this. Payers' top-ups and pulls, which know nothing of each other, add more.
+   * What a ghost that is vouched for may gain, in limits, as a part of its credit and half of its
+   * conductance here. One raised edge takes up to about this. Payers' top-ups and pulls, which know
+   * nothing of each other, add more.
    */
   private static final double GHOST_EXCESS_IN_LIMITS = 0.6;
 
@@ -128,7 +129,7 @@ final class Fit {
     float part = (float) (GHOST_EXCESS_IN_LIMITS * ends.budget().limit());
     CrossBankBound bound = ends.bound();
     for (int i = 0; i < count; i++) {
-      float tolerated = part * (conductance[i] + bound.ground(first + i));
+      float tolerated = part * (bound.ground(first + i) + conductance[i] / 2);
       missing[i] += Magnitudes.times(ends.oneIfVouchedFor(first + i), tolerated);
     }
   }

@@ -18,9 +18,6 @@ import org.crosscut.spectral.sparsify.slow.SlowRates;
  * what the route through both banks' bases does. It may be infinite.
  */
 final class Rates {
-  /** A measurement counts a ghost's pairs in the share beside the credit for those elsewhere. */
-  private static final float CREDITS_A_GHOST = 1.7f;
-
   /** The rates without the edges' own slow resistances. Both tiles of a pair get the same bits. */
   final float[] local = new float[Tile.CHUNK];
 
@@ -83,8 +80,7 @@ final class Rates {
     Magnitudes.values(size, other, Character.SIZE, bits, nearRoot);
     Magnitudes.values(size, other, 0, bits, local);
     raiseInPlace(size, local, across);
-    float credit = Math.min(1, CREDITS_A_GHOST * budget.credit());
-    vouchInPlace(size, scale, budget.ghost(), credit, farRoot, across);
+    vouchInPlace(size, scale, budget.ghost(), budget.credit(), farRoot, across);
     ofEnds(size, nearRoot, farRoot, price, budget.firstPrice(), budget.single(), local);
     raiseInPlace(size, local, across);
     least(size, within, across, local);
@@ -172,11 +168,12 @@ final class Rates {
     }
   }
 
+  /** As in a measurement, a ghost has its pairs in the share and the credit for those elsewhere. */
   private static void vouchInPlace(
       int size, float[] vouched, float factor, float credit, float[] root, float[] rate) {
     Hoist.arrays(vouched, root, rate);
     for (int i = 0; i < size; i++) {
-      root[i] = Math.min(root[i], (float) Math.sqrt(vouched[i] / credit));
+      root[i] = 1 / (float) Math.sqrt(1 / (root[i] * root[i]) + credit / vouched[i]);
       rate[i] = Math.max(rate[i], factor * vouched[i]);
     }
   }

@@ -1,0 +1,133 @@
+package org.crosscut.spectral.sparsify.draw;
+
+import java.util.Arrays;
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+
+/**
+ * Finds the prices of the {@link Ends}, by sweeps that work out the variance which a draw would give
+ * each row. Slow resistances are left out, which can only make a price too high.
+ *
+ * <p>One row may have the budget's whole variance, since its neighbours mostly have less. Where they
+ * all have that much, as in a dense graph, they err together, and no mend helps. So each tile lowers
+ * its rows' allowance until their mean leaves room for that, and is swept until it has got there.
+ */
+final class Pricing {
+  private static final int LEAST_SWEEPS = 2;
+  private static final int MOST_SWEEPS = 5;
+  private static final float MAX_PRICE_MOVE = 4;
+
+  /** The most that the mean over a tile's pairs may have, as a part of one row's variance. */
+  private static final double MEAN_PART = 0.9;
+
+  /** The move that follows brings a tile to its mean, if it had no more than this many times that. */
+  private static final double NEARLY = 1.08;
+
+  /** A row with this many times the mean number of pairs begins above the first price. */
+  private static final float USUAL_ROWS = 2;
+
+  private static final int GRAIN = 1 << 16;
+
+  private final Ends ends;
+  private final byte[] price;
+
+  // By tile of this rank.
+  private final float[] allowance;
+  private final boolean[] isSettled;
+
+  private Pricing(Pairs share, Ends ends) {
+    this.ends = ends;
+    this.price = new byte[share.own()];
+    this.allowance = new float[share.tiles().count()];
+    this.isSettled = new boolean[allowance.length];
+    Arrays.fill(allowance, ends.budget().rowVariance());
+  }
+
+  /** Collective. */
+  static void settle(Pairs share, Ends ends) {
+    Pricing pricing = new Pricing(share, ends);
+    pricing.guess(share);
+    for (int sweeps = 1; ; sweeps++) {
+      boolean maySettle = sweeps >= LEAST_SWEEPS;
+      double open = share.sums(1, (tile, into) -> into[0] = pricing.sweep(tile, maySettle))[0];
+      share.tiles().share(pricing.price);
+      ends.adopt(pricing.price);
+      if (open == 0 || sweeps == MOST_SWEEPS) return;
+    }
+  }
+
+  /** A row's neighbours pay little for it if it dwarfs them, so its price follows its length. */
+  private void guess(Pairs share) {
+    float usual = USUAL_ROWS * 2f * share.count() / Math.max(1, share.own());
+    int lowest = ends.lowestPrice();
+    Parallel.forRange(
+        price.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            price[v] = ends.priceTimes(v, Math.max(1, ends.slow().neighbours(v) / (1 + usual)), lowest);
+          }
+        });
+    ends.adopt(price);
+  }
+
+  /** Returns one if the tile needs another. */
+  private int sweep(Tile tile, boolean maySettle) {
+    int index = tile.index();
+    if (tile.isOfGhosts() || isSettled[index]) {
+      return 0;
+    }
+    Sums variance = variances(tile);
+    double most = MEAN_PART * ends.budget().rowVariance();
+    allowance[index] *= (float) Math.min(1, most / mean(tile, variance, allowance[index]));
+    for (int v = tile.from(), to = tile.to(), lowest = ends.lowestPrice(); v < to; v++) {
+      // Variance falls as the root of the price at least, and faster as edges come to stay whole.
+      float excess = (float) variance.of(v) / allowance[index];
+      float move = Float.isNaN(excess) ? 1 : excess * (float) Math.sqrt(excess);
+      move = Magnitudes.max(1 / MAX_PRICE_MOVE, Magnitudes.min(move, MAX_PRICE_MOVE));
+      price[v] = ends.priceTimes(v, move, lowest);
+    }
+    isSettled[index] = maySettle && mean(tile, variance, Float.MAX_VALUE) <= NEARLY * most;
+    return isSettled[index] ? 0 : 1;
+  }
+
+  private Sums variances(Tile tile) {
+    Rates rates = new Rates(ends, tile);
+    Sums variance = new Sums(tile);
+    while (tile.next()) {
+      rates.readLocal(tile.size());
+      variancesInPlace(tile.size(), rates.local, rates.scale, tile.weight);
+      variance.add(tile, tile.weight, tile.weight);
+    }
+    return variance;
+  }
+
+  private static void variancesInPlace(int size, float[] rate, float[] scale, float[] weight) {
+    Hoist.arrays(rate, scale, weight);
+    for (int i = 0; i < size; i++) {
+      float chance = Math.min(weight[i] * rate[i], 1);
+      float quantum = scale[i] / rate[i];
+      weight[i] = chance * (1 - chance) * quantum * quantum;
+    }
+  }
+
+  /**
+   * Of the rows' variances, each cut off at a ceiling. A row counts by its pairs and its variance,
+   * since an error that is spread out gathers where both are large.
+   */
+  private double mean(Tile tile, Sums variance, float ceiling) {
+    double weights = Double.MIN_NORMAL;
+    double sum = 0;
+    for (int v = tile.from(), to = tile.to(); v < to; v++) {
+      float ofRow = (float) variance.of(v);
+      double counted = Float.isNaN(ofRow) ? 0 : Magnitudes.min(ofRow, ceiling);
+      double weight = counted * ends.slow().neighbours(v);
+      weights += weight;
+      sum += weight * counted;
+    }
+    return sum / weights;
+  }
+}
