@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sparsify.draw;
 
-import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
@@ -11,20 +10,17 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  * Finds the prices of the {@link Ends}, by sweeps that work out the variance which a draw would give
  * each row. Slow resistances are left out, which can only make a price too high.
  *
- * <p>One row may have the budget's whole variance, since its neighbours mostly have less. Where they
- * all have that much, as in a dense graph, they err together, and no mend helps. So each tile lowers
- * its rows' allowance until their mean leaves room for that, and is swept until it has got there.
+ * <p>Rows that have more than their allowance err together, where no mend helps. So a tile is swept
+ * until its mean has come down to it, which takes longer in a dense graph. See
+ * journal/local-repairs.md.
  */
 final class Pricing {
   private static final int LEAST_SWEEPS = 2;
   private static final int MOST_SWEEPS = 5;
   private static final float MAX_PRICE_MOVE = 4;
 
-  /** The most that the mean over a tile's pairs may have, as a part of one row's variance. */
-  private static final double MEAN_PART = 0.9;
-
-  /** The move that follows brings a tile to its mean, if it had no more than this many times that. */
-  private static final double NEARLY = 1.08;
+  /** The move that follows settles a tile whose mean had at most this many allowances. */
+  private static final double NEARLY = 1.1;
 
   /** A row with this many times the mean number of pairs begins above the first price. */
   private static final float USUAL_ROWS = 2;
@@ -34,16 +30,13 @@ final class Pricing {
   private final Ends ends;
   private final byte[] price;
 
-  // By tile of this rank.
-  private final float[] allowance;
+  /** By tile of this rank. */
   private final boolean[] isSettled;
 
   private Pricing(Pairs share, Ends ends) {
     this.ends = ends;
     this.price = new byte[share.own()];
-    this.allowance = new float[share.tiles().count()];
-    this.isSettled = new boolean[allowance.length];
-    Arrays.fill(allowance, ends.budget().rowVariance());
+    this.isSettled = new boolean[share.tiles().count()];
   }
 
   /** Collective. */
@@ -81,16 +74,15 @@ final class Pricing {
       return 0;
     }
     Sums variance = variances(tile);
-    double most = MEAN_PART * ends.budget().rowVariance();
-    allowance[index] *= (float) Math.min(1, most / mean(tile, variance, allowance[index]));
+    float allowance = ends.budget().rowVariance();
     for (int v = tile.from(), to = tile.to(), lowest = ends.lowestPrice(); v < to; v++) {
       // Variance falls as the root of the price at least, and faster as edges come to stay whole.
-      float excess = (float) variance.of(v) / allowance[index];
+      float excess = (float) variance.of(v) / allowance;
       float move = Float.isNaN(excess) ? 1 : excess * (float) Math.sqrt(excess);
       move = Magnitudes.max(1 / MAX_PRICE_MOVE, Magnitudes.min(move, MAX_PRICE_MOVE));
       price[v] = ends.priceTimes(v, move, lowest);
     }
-    isSettled[index] = maySettle && mean(tile, variance, Float.MAX_VALUE) <= NEARLY * most;
+    isSettled[index] = maySettle && mean(tile, variance) <= NEARLY * allowance;
     return isSettled[index] ? 0 : 1;
   }
 
@@ -115,15 +107,15 @@ final class Pricing {
   }
 
   /**
-   * Of the rows' variances, each cut off at a ceiling. A row counts by its pairs and its variance,
+   * Of the rows' variances. A row counts by its pairs and its variance,
    * since an error that is spread out gathers where both are large.
    */
-  private double mean(Tile tile, Sums variance, float ceiling) {
+  private double mean(Tile tile, Sums variance) {
     double weights = Double.MIN_NORMAL;
     double sum = 0;
     for (int v = tile.from(), to = tile.to(); v < to; v++) {
       float ofRow = (float) variance.of(v);
-      double counted = Float.isNaN(ofRow) ? 0 : Magnitudes.min(ofRow, ceiling);
+      double counted = Float.isNaN(ofRow) ? 0 : ofRow;
       double weight = counted * ends.slow().neighbours(v);
       weights += weight;
       sum += weight * counted;
