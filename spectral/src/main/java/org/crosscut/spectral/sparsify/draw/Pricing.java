@@ -20,7 +20,7 @@ final class Pricing {
   private static final float MAX_PRICE_MOVE = 4;
 
   /** The move that follows settles a tile whose mean had at most this many allowances. */
-  private static final double NEARLY = 1.1;
+  private static final double NEARLY = 1.35;
 
   /** A row with this many times the mean number of pairs begins above the first price. */
   private static final float USUAL_ROWS = 2;
