@@ -104,6 +104,33 @@ class SparsifierTest {
     assertEquals(0, new Banks(12_000, edges, v -> 0).sparsify(0.5, 1, 2).repairs());
   }
 
+  @Test
+  void denseSharesWithManyGhostsPassAtOnce() {
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 120 * 9_000; i++) {
+      int from = i % 9_000;
+      int to =
+          random.nextInt(2) == 0
+              ? random.nextInt(9_000)
+              : from / 1000 * 1000 + random.nextInt(1000);
+      edges.add(from, to, (float) Math.exp(1.3 * random.nextGaussian()));
+    }
+    assertEquals(0, new Banks(9_000, edges, v -> v / 1000).sparsify(0.5, 2, 1).repairs());
+  }
+
+  /** Its neighbours have far fewer pairs, and their prices do little for it. */
+  @Test
+  void aBusyAccountErrsNoMoreThanOthers() {
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 100 * 6_000; i++) {
+      edges.add(i % 6_000, (int) (6_000 * Math.pow(random.nextDouble(), 4)), 1);
+    }
+    double error = new Banks(6_000, edges, _ -> 0).sparsify(0.5, 1, 1).error();
+    assertTrue(error < 0.41, "the error is " + error);
+  }
+
   /** About one sample in 150 needs a repair. With rows that pick in step, all of them do. */
   @Test
   void aCliqueOfEqualWeightsSeldomNeedsARepairAndKeepsFewEdges() {

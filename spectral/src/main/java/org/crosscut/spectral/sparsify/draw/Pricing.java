@@ -7,8 +7,8 @@ import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
- * Finds the prices of the {@link Ends}, by sweeps that work out the variance which a draw would give
- * each row. Slow resistances are left out, which can only make a price too high.
+ * Finds the prices of the {@link Ends}, by sweeps that work out the variance which a draw would
+ * give each row. Slow resistances are left out, which can only make a price too high.
  *
  * <p>Rows that have more than their allowance err together, where no mend helps. So a tile is swept
  * until its mean has come down to it, which takes longer in a dense graph. See
@@ -61,7 +61,8 @@ final class Pricing {
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            price[v] = ends.priceTimes(v, Math.max(1, ends.slow().neighbours(v) / (1 + usual)), lowest);
+            price[v] =
+                ends.priceTimes(v, Math.max(1, ends.slow().neighbours(v) / (1 + usual)), lowest);
           }
         });
     ends.adopt(price);
@@ -73,12 +74,14 @@ final class Pricing {
     if (tile.isOfGhosts() || isSettled[index]) {
       return 0;
     }
-    Sums variance = variances(tile);
+    Sums variance = new Sums(tile);
+    Sums raw = new Sums(tile);
+    sum(tile, variance, raw);
     float allowance = ends.budget().rowVariance();
     for (int v = tile.from(), to = tile.to(), lowest = ends.lowestPrice(); v < to; v++) {
-      // Variance falls as the root of the price at least, and faster as edges come to stay whole.
-      float excess = (float) variance.of(v) / allowance;
-      float move = Float.isNaN(excess) ? 1 : excess * (float) Math.sqrt(excess);
+      // At f times its rates, a row has the variance raw / f - (raw - variance).
+      float factor = (float) (raw.of(v) / (allowance + raw.of(v) - variance.of(v)));
+      float move = Float.isNaN(factor) ? 1 : factor * factor;
       move = Magnitudes.max(1 / MAX_PRICE_MOVE, Magnitudes.min(move, MAX_PRICE_MOVE));
       price[v] = ends.priceTimes(v, move, lowest);
     }
@@ -86,29 +89,31 @@ final class Pricing {
     return isSettled[index] ? 0 : 1;
   }
 
-  private Sums variances(Tile tile) {
+  /** Each row's variance, and the raw second moment of its light edges. */
+  private void sum(Tile tile, Sums variance, Sums raw) {
     Rates rates = new Rates(ends, tile);
-    Sums variance = new Sums(tile);
     while (tile.next()) {
       rates.readLocal(tile.size());
-      variancesInPlace(tile.size(), rates.local, rates.scale, tile.weight);
+      momentsInPlace(tile.size(), rates.local, rates.scale, tile.weight);
       variance.add(tile, tile.weight, tile.weight);
+      raw.add(tile, rates.scale, rates.scale);
     }
-    return variance;
   }
 
-  private static void variancesInPlace(int size, float[] rate, float[] scale, float[] weight) {
+  /** Leaves the variances in place of the weights, and the raw moments in that of the scales. */
+  private static void momentsInPlace(int size, float[] rate, float[] scale, float[] weight) {
     Hoist.arrays(rate, scale, weight);
     for (int i = 0; i < size; i++) {
       float chance = Math.min(weight[i] * rate[i], 1);
       float quantum = scale[i] / rate[i];
-      weight[i] = chance * (1 - chance) * quantum * quantum;
+      scale[i] = (chance - (float) (int) chance) * quantum * quantum;
+      weight[i] = scale[i] * (1 - chance);
     }
   }
 
   /**
-   * Of the rows' variances. A row counts by its pairs and its variance,
-   * since an error that is spread out gathers where both are large.
+   * Of the rows' variances. A row counts by its pairs and its variance, since an error that is
+   * spread out gathers where both are large.
    */
   private double mean(Tile tile, Sums variance) {
     double weights = Double.MIN_NORMAL;

@@ -9,14 +9,6 @@ record Finding(int side, double error, Witness witness) {
   /** A witness is spread out if the blamed vertices have less of its energy than this. */
   static final double LOCAL_ENERGY = 0.3;
 
-  /** A vertex is blamed if it has this many times the mean of a witness's energy. */
-  private static final double BLAME = 20;
-
-  /** The part of a witness's energy above which one of so many vertices is blamed. */
-  static double blameFrom(int vertices) {
-    return BLAME / vertices;
-  }
-
   /** Tells each vertex's part of its energy. The parts add up to about one. */
   interface Witness {
     void forEach(Part part);

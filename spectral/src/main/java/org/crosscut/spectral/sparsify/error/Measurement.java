@@ -13,6 +13,9 @@ public final class Measurement {
   /** Rates never rise everywhere by more than would bring the final error here, in limits. */
   private static final double FINAL_AIM = 0.92;
 
+  /** A vertex is blamed if it has this many times the mean of a witness's energy. */
+  private static final double BLAME = 20;
+
   /** Rates rise everywhere by at least this once local repairs have failed a few times. */
   private static final float STUBBORN_RAISE = 1.1f;
 
@@ -125,7 +128,7 @@ public final class Measurement {
     failed
         .witness()
         .forEach((v, part) -> {
-          if (part > Finding.blameFrom(vertices)) {
+          if (part > BLAME / vertices) {
             blamed.set(v);
             energy[0] += part;
           }

@@ -135,10 +135,9 @@ final class Mend {
   private int[] carriers(Fault fault, float[] witness) {
     int[] vertices = fault.region.vertices();
     double[] energy = fault.region.exact().energy(witness);
-    double least = Math.max(LEAST_ENERGY, Finding.blameFrom(comparison.tiles().vertices()));
     List<Integer> places =
         IntStream.range(0, vertices.length)
-            .filter(place -> energy[place] > least)
+            .filter(place -> energy[place] > LEAST_ENERGY)
             .boxed()
             .sorted(Comparator.comparingDouble(place -> -energy[place]))
             .toList();
