@@ -37,6 +37,18 @@ A plain row has no position, so a change counts as newer unless versions say oth
 
 A wrong guess: the search for a key-only delete's mirror was first skipped at a bank with no plain rows on record. But mirrors are not on that record, so a bank that had only mirrors kept them.
 
+Seed 72 of `ShuffledChangesTest` found another: two changes from files, between a topic's delete and its tombstone, made that a dead letter. A row now waits for exactly one such tombstone.
+
+## Figures
+
+One ledger in process took 2 million rows in batches of 10,000. These are the CPU seconds of the second million, three runs each in turn, on a busy machine.
+
+| 0.6, plain ids | Now, plain ids | Now, as inserts keyed by the id |
+|---|---|---|
+| 2.38, 2.60, 2.69 | 2.59, 2.44, 2.58 | 5.74, 5.12, 5.22 |
+
+So plain rows cost what they did, and a change twice that. It takes three digests and two names.
+
 ## Old entries
 
 The log holds batches, not verdicts, so `Siblings`, `AwaitedUpdates`, most of `Renames` and their branches must stay for replay. No reader can make such entries now, so their tests went.

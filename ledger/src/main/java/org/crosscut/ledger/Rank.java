@@ -70,14 +70,17 @@ record Rank(
     if (sequence == null && isTombstone && known.sequence != null && stream == known.stream) {
       return new Rank(known.sequence, stream, offset, true, false);
     }
-    // A topic's delete is followed by a tombstone, which is as old.
-    return stream == NO_STREAM && wasTombstone && known.sequence != null
+    // The tombstone that may follow a topic's older record, or its delete, is as old.
+    boolean awaitsTombstone = known.isAhead || (wasTombstone && !known.isJustAfter);
+    return stream == NO_STREAM && awaitsTombstone && known.sequence != null
         ? new Rank(sequence, known.stream, known.offset, false, true)
         : this;
   }
 
   /** What is kept of the change that stands, once it has met one that is no newer. */
   Rank having(Rank met, Order order) {
+    // That was the older record's tombstone. A further one may follow rows that were compacted.
+    if (isAhead && met.sequence == null) return new Rank(sequence, NO_STREAM, 0);
     return met.stream == NO_STREAM || met.sequence == null || sequence == null || isJustAfter
         ? this
         : new Rank(sequence, met.stream, met.offset, false, order == Order.OLDER);

@@ -179,10 +179,13 @@ class ChangesTest extends OneBank {
     topic("3 30 c", "-", "3 30 c");
     assertPaid(3);
     topic("3 40 d");
-    send(keyed("a,x,b,y,5,,T,50,c"), BY_ID);
+    send(keyed("a,x,b,y,4,,T,45,c", "a,x,b,y,5,,T,50,u"), BY_ID);
     topic("-");
     assertPaid(5);
-    send(keyed("a,x,b,y,6,,T,60,u"), BY_ID);
+    // Compaction has removed the records of that row, which may or may not be the one deleted.
+    assertRefused("conflict", () -> topic("-"));
+    topic("5 50 u", "-");
+    send(keyed("a,x,b,y,6,,T,60,c"), BY_ID);
     assertRefused("conflict", () -> topic("-"));
     bank.replay();
   }
