@@ -43,3 +43,8 @@ Acknowledgments took 6 ms as a rule, 75 ms at the 99th percentile, and 1.3 s at 
 1. Repairs are over half of the round, and its whole tail. At a twentieth of the size they cost 8%, which is how they were missed.
 2. Without them, one voter still does a bank's 800 CPU seconds while two stand idle.
 3. The hub and the close take 93 s after the last merge, which alone is over twice the limit.
+
+## The question for the second table
+
+Faults are now mended in place and sent as patches. One full-size bank, alone in a process, needs one patch of a dozen pairs, but small runs hid 0.6's repairs too.
+So, on the same machines, graph and links: does any bank still upload twice, what do measuring and repairs cost, and where is the bottleneck now? No smaller cluster has the real sizes at both ends of the links.
