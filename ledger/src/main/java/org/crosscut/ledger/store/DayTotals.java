@@ -10,7 +10,8 @@ import org.crosscut.base.Hoist;
  * which run or key comes next.
  */
 public final class DayTotals {
-  private static final int SUMS_A_RUN = 1 << 11;
+  /** With a dozen runs and 100 bytes a sum, a batch then stays in a core's own cache. */
+  private static final int SUMS_A_RUN = 1 << 9;
 
   private final Decimal part = new Decimal();
   private Totals read = new Totals(0);
