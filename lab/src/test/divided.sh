@@ -33,17 +33,20 @@ if [[ $2 == prepare ]]; then
 fi
 turn=$(cat "$work/turn") k=$(cat "$work/k") && echo $((turn + 1)) >"$work/turn" && rm -f "$work"/team-*
 three=-Dranges=.333,.667 tunnel=-DnsAByte=8
-halos='-Dunsent=Degrees:28 -Dhalos=Degrees:27,Ends:46,Fit:74,ghosts@LocalResistances:22,ghosts@Support:41,ghosts@Noise:109,ghosts@Stars:51'
+twelve="-Ddistricts=12 $tunnel"
+hard() { # name cores options
+  local w=$work/$1; mkdir -p "$w"
+  { echo "$1"; J="$3 -XX:MaxNewSize=2g -Xms4g" j "$2" 12g Rig load "$w" 18000000 200 0.1111 >/dev/null
+    J=-Dshort=true j "$2" 24g Rig record "$w" 200 >/dev/null; j "$2" 8g Rig dump "$w" 200 1 | tail -1; j "$2" 8g Standing prepare "$w" >/dev/null
+    J='-Dbrief=true -Dthen=2,6,12' j "$2" 8g Ranges "$w" 0 1 0 1 | cut -c1-200; } >"$work/team-$1"
+}
 case $turn in
-  0) J=-Dsure=true j 0-7 8g Ranges "$work" 0 1 0 1 | cut -c1-250 >"$work/team-a" &
-     j 8-11 6g Standing time "$work" | tail -2 >"$work/team-b" &
-     J="-XX:+DebugNonSafepoints -XX:StartFlightRecording=filename=$work/both.jfr,settings=profile" j 16-19 8g Rig both "$work" "$k" 2 | tail -1 >"$work/team-c" &
-     wait; tail -4 "$work/prepared" >"$work/team-d" ;;
-  1) team one 0 1 '' & team 'three, whole' 8 3 "$three -Dsites=true" & team 'two, whole' 24 2 -Dranges=.5 & wait ;;
-  2) team 'three, halos' 0 3 "$three $halos -Dsites=true" & team 'three, whole, tunnel' 16 3 "$three $tunnel" & wait ;;
-  3) team 'three, halos, tunnel' 0 3 "$three $halos $tunnel" & team '4+4+2 cores, halos, tunnel' 16 3 "-Dranges=.42,.84 $halos $tunnel" 2 & wait ;;
-  4) team 'two, halos, tunnel' 0 2 "-Dranges=.5 $halos $tunnel" & team 'one' 12 1 '' & team 'four, halos, tunnel' 16 4 "-Dranges=.25,.5,.75 $halos $tunnel" & wait ;;
-  5) team 'eight, halos, tunnel' 0 8 "-Dranges=.125,.25,.375,.5,.625,.75,.875 $halos $tunnel"
-     "$jdk/jfr" view --width 120 hot-methods "$work/both.jfr" | sed 's/org.crosscut.[a-z.]*//g; s/(.*)//; s/  */ /g' | tail -25 >"$work/team-z" ;;
+  0) team one 0 1 '' & team 'one, 12' 8 1 -Ddistricts=12 & team 'two, whole, tunnel' 16 2 "-Dranges=.5 $tunnel" &
+     J='-Dbrief=true -Ddistricts=2 -Dthen=6,24' j 24-31 8g Ranges "$work" 0 1 0 1 >"$work/team-z" & wait ;;
+  1) team 'two, 12, tunnel' 0 2 "-Dranges=.5 $twelve -Dsites=true" & team 'three, 12, tunnel' 16 3 "-Dranges=.33333333,.66666667 $twelve" & wait ;;
+  2) team 'two, 12' 0 2 '-Dranges=.5 -Ddistricts=12' & team '4+4+2 cores, 12, tunnel' 16 3 "-Dranges=.41666667,.83333333 $twelve" 2 & wait ;;
+  3) team 'six, 12, tunnel' 0 6 "-Dranges=.16666667,.33333333,.5,.66666667,.83333333 $twelve" & team 'two, 12, tunnel' 24 2 "-Dranges=.5 $twelve" & wait ;;
+  4) j 0-3 8g Rig flows "$work" "$k" 4 >"$work/team-f" ;;
+  5) hard weak 0-15 -Dmixing=0.5 & hard crossing 16-31 -DfreeChoice=0.85 & wait ;;
 esac
 cat "$work"/team-*

@@ -177,10 +177,14 @@ public final class Tiles {
     return tile;
   }
 
+  /** Prototype: by tile of the share, how far along the bank its block lies. */
+  public double[] along = {};
+
   public int rankOf(int tile) {
     boolean isOwn = from(tile) < own;
     double middle = (from(tile) + (double) to(tile)) / 2;
     double along = isOwn ? middle / own : (middle - own) / (vertices() - own);
+    if (this.along.length > 0) along = this.along[tile];
     int rank = 0;
     while (rank + 1 < team.size() && along >= RANGE_ENDS[rank]) rank++;
     return rank;

@@ -10,7 +10,7 @@ import org.crosscut.spectral.sparsify.boundary.Peers;
 
 /** Prototype: a share's numbering and tiles, with its peers' taped answers and a fresh read's digest. */
 public record Layout(int own, int[] starts, int[] blockStarts, int[] vertexOfId, int[] seatOfGhost, byte[] ghostBank, int rows,
-    int[][] paid, byte[][] support, byte[] classes, long digest) implements Serializable, Peers {
+    int[][] paid, byte[][] support, byte[] classes, long digest, double[] along) implements Serializable, Peers {
   static Layout read(Path dir) throws Exception {
     try (var in = new ObjectInputStream(new BufferedInputStream(Files.newInputStream(dir.resolve("layout"))))) { return (Layout) in.readObject(); }
   }

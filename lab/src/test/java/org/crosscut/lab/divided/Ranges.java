@@ -39,6 +39,12 @@ public final class Ranges implements Wires, Progress {
     Ranges wires = new Ranges(dir, Integer.parseInt(a[1]), Integer.parseInt(a[2]), Integer.parseInt(a[3]));
     Team team = wires.size == 1 ? Team.SOLO : new SteppedTeam(wires);
     for (int run = Integer.parseInt(a[4]); run > 0; run--) wires.run(dir, layout, team, run == 1);
+    for (String districts : System.getProperty("then", "").split(",")) {
+      if (districts.isEmpty()) continue;
+      System.setProperty("districts", districts);
+      System.out.print(districts + " districts ");
+      wires.run(dir, layout, team, true);
+    }
     Collectives.sum(team, 0L);
     Thread.sleep(500);
     System.exit(0);
@@ -52,9 +58,10 @@ public final class Ranges implements Wires, Progress {
     began = System.nanoTime();
     stage("fold");
     Tiles tiles = new Tiles(team, layout.own(), layout.starts());
+    tiles.along = layout.along();
     BitSet mine = new BitSet();
     for (int t = 0; t < tiles.count(); t++) mine.set(t, tiles.isMine(t));
-    try (Pairs share = Standing.fold(dir, layout, tiles, mine)) {
+    try (Pairs share = withHoles(Standing.fold(dir, layout, tiles, mine))) {
       if (size > 1 && System.getProperty("halos") != null) findHalos(share);
       Coder coder = new Coder(layout, tiles, true);
       long[] coded = new long[2];
@@ -70,7 +77,8 @@ public final class Ranges implements Wires, Progress {
         stage("");
         double seconds = (System.nanoTime() - began) / 1e9, cpuSeconds = (Rig.cpu() - firstCpu) / 1e9;
         long digest = Layout.digest(sample.kept());
-        if (prints) System.out.printf("%d/%d: %.1f s, %.1f CPU s, %d MB | %s| %d edges, error %.3f, %d repairs, %d MB coded, digest %x%n", rank, size, seconds, cpuSeconds,
+        if (prints && Boolean.getBoolean("brief")) System.out.printf("%.1f CPU s, %d edges, error %.3f, %d repairs%n", cpuSeconds, sample.kept().count(), sample.error(), sample.repairs());
+        else if (prints) System.out.printf("%d/%d: %.1f s, %.1f CPU s, %d MB | %s| %d edges, error %.3f, %d repairs, %d MB coded, digest %x%n", rank, size, seconds, cpuSeconds,
             (sent.get() - firstBytes) / 1000000, line, sample.kept().count(), sample.error(), sample.repairs(), coded[0] / 1000000, digest);
         bySite.values().removeIf(count -> count < 500000);
         bySite.replaceAll((_, count) -> count / 100000);
@@ -78,6 +86,20 @@ public final class Ranges implements Wires, Progress {
         if (prints && Boolean.getBoolean("sure")) Coder.studySurePairs(layout, share, sample.kept());
       }
     }
+  }
+
+  /** With {@code -Dholes}, every 31st vertex has no pair. */
+  static Pairs withHoles(Pairs all) {
+    if (!Boolean.getBoolean("holes")) return all;
+    return all.replace((index, out) -> {
+      try (Tile tile = all.open(index)) {
+        while (tile.next()) {
+          int[] places = Indices.where(tile.size(), i -> tile.near[i] % 31 != 0 && tile.far[i] % 31 != 0);
+          tile.keepInPlace(places.length, places);
+          out.add(tile.kind(), tile.size(), tile.near, tile.far, tile.weight);
+        }
+      }
+    });
   }
 
   /** Both ends of a pair between ranges store it, so each finds the same lists with no message. */

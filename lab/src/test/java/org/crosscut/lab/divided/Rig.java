@@ -37,7 +37,9 @@ public class Rig {
     System.exit(0);
   }
   static void load(Path dir, int accounts, int k, double share) throws Exception {
-    Dataset all = new Payments(accounts, 15L * accounts, k, 1).banks(9).mixing(.15).away(.07).processors(4).scattered().firstBank(share).build();
+    Dataset all = new Payments(accounts, 15L * accounts, k, 1).banks(9).mixing(.15).away(.07).processors(4).scattered()
+        .mixing(Double.parseDouble(System.getProperty("mixing", ".15")))
+        .market(new Market(0, Double.parseDouble(System.getProperty("freeChoice", "0")), 0, 0, 0)).firstBank(share).build();
     List<Ledger> ledgers = new ArrayList<>(); List<Intake> intakes = new ArrayList<>();
     for (int b = 0; b < 9; b++) {
       Ledger l = new Ledger(dir.resolve("work" + b), BANKS, b); long[] pos = {0};
@@ -76,11 +78,12 @@ public class Rig {
     List<Snapshot> cuts = new ArrayList<>();
     for (int b = 0; b < 9; b++) cuts.add(open(dir, b));
     Switchboard links = new Switchboard();
-    var first = new InProcessRound(spec(1, k), cuts, s -> s == 0 ? new Clock() : Progress.NONE).attempt(links, _ -> 1);
-    System.out.println(links.bytesByKind());
+    // The prototypes need only what comes before the first draw.
+    Progress stop = name -> { if (name.equals("draw") && Boolean.getBoolean("short")) throw new Aborted("enough"); };
+    try {
+      new InProcessRound(spec(1, k), cuts, s -> s == 0 ? stop : Progress.NONE).attempt(links, _ -> 1);
+    } catch (Aborted enough) { System.out.println(enough); }
     try (var out = new ObjectOutputStream(new BufferedOutputStream(Files.newOutputStream(dir.resolve("tape"))))) {
-      var f = first.banks().get(0);
-      out.writeObject(new ArrayList<>(f.labelTable())); out.writeObject(new ArrayList<>(f.blocks())); out.writeObject(first.hub().outcome()); out.writeObject(f.flows().encode());
       HashMap<String, byte[]> in = new HashMap<>(); HashMap<String, Integer> sent = new HashMap<>();
       for (var m : links.messages()) { if (m.to() == 0) in.put(m.from() + " " + m.topic(), m.body()); if (m.from() == 0) sent.put(m.to() + " " + m.topic(), Arrays.hashCode(m.body())); }
       out.writeObject(in); out.writeObject(sent);
@@ -99,10 +102,8 @@ public class Rig {
     Snapshot cut = open(dir, 0);
     System.out.println(cut.accounts().size() + " ids, pairs " + cut.pairs());
     var in = new ObjectInputStream(new BufferedInputStream(Files.newInputStream(dir.resolve("tape"))));
-    LabelTable table = LabelTable.of((List<byte[]>) in.readObject()); var blocks = (List<byte[]>) in.readObject();
-    Outcome outcome = Outcome.decode((byte[]) in.readObject()); FlowFile flows = FlowFile.decode((byte[]) in.readObject());
     var heard = (Map<String, byte[]>) in.readObject(); var sent = (Map<String, Integer>) in.readObject();
-    RoundSpec spec = spec(Integer.getInteger("round", 1), k); byte[] secret = "bank0".getBytes(UTF_8);
+    RoundSpec spec = spec(1, k); byte[] secret = "bank0".getBytes(UTF_8);
     for (int run = 0; run < runs; run++) {
       Set<String> differs = new ConcurrentSkipListSet<>();
       Courier courier = new Courier() {
@@ -110,14 +111,14 @@ public class Rig {
         public byte[] receive(int site, String topic) { return Objects.requireNonNull(heard.get(site + " " + topic), topic); }
       };
       Map<String, byte[]> stored = new ConcurrentHashMap<>();
-      LocalVoters voters = new LocalVoters(cut, table, stored);
-      Brief brief = spec.round() == 1 ? Brief.of(spec, cut, secret, null, List.of()) : Brief.of(spec, cut, secret, Brief.Earlier.of("", table, outcome, 0, true), blocks.stream().map(f -> voters.store(0, f)).toList());
-      FlowBrief fb = FlowBrief.of(spec, cut, secret, spec.round() == 1 ? FlowFile.Past.NONE : flows.remembered(outcome, 0), List.of());
+      LocalVoters voters = new LocalVoters(cut, null, stored);
+      Brief brief = Brief.of(spec, cut, secret, null, List.of());
+      FlowBrief fb = FlowBrief.of(spec, cut, secret, FlowFile.Past.NONE, List.of());
       Clock clock = new Clock();
       if (what.equals("dump")) { ShareDump.write(new BankRound(spec, 0), courier, brief, voters, clock, dir); return; }
       if (!what.equals("flows")) new BankRound(spec, 0).run(Team.SOLO, courier, brief, voters, clock);
       clock.stage("flows");
-      if (!what.equals("round")) try (FlowSearch s = new FlowSearch(spec, 0, 0, fb, courier, voters)) { s.await(); }
+      if (!what.equals("round")) try (FlowSearch s = new FlowSearch(spec, 0, 0, fb, courier, voters, Progress.NONE)) { s.await(); }
       clock.stage("");
       System.out.println(" differs " + differs + " stored " + new TreeSet<>(stored.keySet()).hashCode());
     }
