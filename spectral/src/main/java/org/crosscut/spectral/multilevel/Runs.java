@@ -7,17 +7,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
-import org.crosscut.graph.Column;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Shelf;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.IndependentRuns;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.Standing;
+import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 
 /**
@@ -27,22 +25,20 @@ import org.crosscut.spectral.tuning.Tuning;
  * centralized run may have taken the other side of one, and have far lower conductances at some
  * rank. The hub cannot tell which side that is. If its first run was in doubt, it runs again with
  * other seeds and with its choices {@linkplain Tuning#leaning tipped}, and takes the run that is
- * nearest to the {@link Bar} of them all.
+ * nearest to the {@link Bar} of them all. A large graph gets one run: more kept no further bound
+ * there, and lost communities.
  *
  * <p>If no run finds k communities, the promise also holds the result against two {@link
  * IndependentRuns}. Where those are cheap the hub makes them too, and takes one if none of its own
  * comes near them. A textbook run that fuses the communities is no reference, and is never taken.
  */
-public final class Runs implements AutoCloseable {
+public final class Runs {
   /** The runs that lean in neither way, in each, and in both. */
   private static final int CORNERS = 4;
 
   private static final int MOST_RUNS = 2 * CORNERS;
 
-  /** After the second, runs end once they have clustered so many accounts together. */
-  private static final long MOST_ACCOUNTS = 4_000_000;
-
-  /** Or after the corners, once none uses more than this share of the promise's allowance. */
+  /** Runs end after the corners, once none uses more than this share of the promise's allowance. */
   private static final double AGREED_STRAIN = 0.1;
 
   /** Up to this share the first run stays, since its choices are the method's own. */
@@ -54,8 +50,7 @@ public final class Runs implements AutoCloseable {
   private final Graph graph;
   private final List<Run> runs = new ArrayList<>();
 
-  /** The labels lie on the shelf, since the next run needs the heap. */
-  private record Run(Solution unlabelled, Shelf labels, Standing standing) {}
+  private record Run(Solution solution, Standing standing) {}
 
   private Runs(Graph graph) {
     this.graph = graph;
@@ -64,34 +59,35 @@ public final class Runs implements AutoCloseable {
   /** As {@link Multilevel#cluster}. Collective. */
   public static Solution cluster(
       Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress) {
-    int most = Math.clamp(MOST_ACCOUNTS / graph.partition().total(), 2, MOST_RUNS);
-    try (Runs all = new Runs(graph)) {
-      boolean fitsK = false;
-      for (int run = 0; run < most && (run < CORNERS || !all.agree()); run++) {
-        long own = run == 0 ? seed : Hashing.mix(seed, ~run);
-        Multilevel.Outcome outcome =
-            Multilevel.run(graph, survey, islands, k, own, tuning(run), progress);
-        if (run == 0 && !outcome.wasInDoubt()) {
-          return outcome.solution();
-        }
-        all.add(outcome.solution(), k);
-        fitsK |= outcome.fitsK();
-      }
-      Run safest = all.safest();
-      Optional<IndependentRuns> others =
-          fitsK ? Optional.empty() : IndependentRuns.ifCheap(graph, islands, k, seed);
-      if (others.isEmpty()) {
-        return all.solution(safest);
-      }
-      int own = all.runs.size();
-      all.add(Multilevel.tested(graph, survey, islands, k, others.get().regularized()), k);
-      int[] textbook = others.get().textbook();
-      if (!Standing.fusesCommunities(graph, textbook, k)
-          && !Standing.measure(graph, textbook, k).isScraps(all.runs.get(own).standing.grain())) {
-        all.add(Multilevel.tested(graph, survey, islands, k, textbook), k);
-      }
-      return all.solution(all.heldAgainstIndependent(safest, own));
+    if (Effort.isLarge(graph)) {
+      return Multilevel.cluster(graph, survey, islands, k, seed, progress);
     }
+    Runs all = new Runs(graph);
+    boolean fitsK = false;
+    for (int run = 0; run < MOST_RUNS && (run < CORNERS || !all.agree()); run++) {
+      long own = run == 0 ? seed : Hashing.mix(seed, ~run);
+      Multilevel.Outcome outcome =
+          Multilevel.run(graph, survey, islands, k, own, tuning(run), progress);
+      if (run == 0 && !outcome.wasInDoubt()) {
+        return outcome.solution();
+      }
+      all.add(outcome.solution(), k);
+      fitsK |= outcome.fitsK();
+    }
+    Run safest = all.safest();
+    Optional<IndependentRuns> others =
+        fitsK ? Optional.empty() : IndependentRuns.ifCheap(graph, islands, k, seed);
+    if (others.isEmpty()) {
+      return safest.solution;
+    }
+    int own = all.runs.size();
+    all.add(Multilevel.tested(graph, survey, islands, k, others.get().regularized()), k);
+    int[] textbook = others.get().textbook();
+    if (!Standing.fusesCommunities(graph, textbook, k)
+        && !Standing.measure(graph, textbook, k).isScraps(all.runs.get(own).standing.grain())) {
+      all.add(Multilevel.tested(graph, survey, islands, k, textbook), k);
+    }
+    return all.heldAgainstIndependent(safest, own).solution;
   }
 
   /** The corners show whether a choice is close, and later runs may find a way between. */
@@ -101,26 +97,7 @@ public final class Runs implements AutoCloseable {
   }
 
   private void add(Solution solution, int k) {
-    int[] label = solution.label();
-    Standing standing = Standing.measure(graph, label, k);
-    Shelf shelf = new Shelf(Math.ceilDiv(graph.owned(), Graph.PAGE_ROWS), graph.owned());
-    runs.add(new Run(solution.relabelled(new int[0]), shelf, standing));
-    Parallel.forRange(
-        graph.owned(),
-        Graph.PAGE_ROWS,
-        (from, to) -> shelf.put(from / Graph.PAGE_ROWS, new Column.Coder().write(label, from, to)));
-    var _ = shelf.seal();
-  }
-
-  private Solution solution(Run run) {
-    int[] label = new int[graph.slots()];
-    Parallel.forRange(
-        graph.owned(),
-        Graph.PAGE_ROWS,
-        (from, to) ->
-            run.labels.read(from / Graph.PAGE_ROWS, new Column.Coder(), 0, to - from, label, from));
-    graph.refresh(label);
-    return run.unlabelled.relabelled(label);
+    runs.add(new Run(solution, Standing.measure(graph, solution.label(), k)));
   }
 
   private static Bar bar(List<Run> runs) {
@@ -155,10 +132,5 @@ public final class Runs implements AutoCloseable {
 
   private static Run nearest(List<Run> runs, Bar bar) {
     return Collections.min(runs, Comparator.comparingDouble(run -> bar.strain(run.standing)));
-  }
-
-  @Override
-  public void close() {
-    runs.forEach(run -> run.labels.close());
   }
 }

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.tuning;
 
+import org.crosscut.graph.Graph;
+
 /**
  * What the default method does about a draft that is in doubt. No number depends on the size of the
  * graph, and each step is linear in its edges. The journal's "one solver" has the measurements.
@@ -40,4 +42,14 @@ public record Effort(
           /* firmness= */ 0.3,
           /* mostUnseenCouples= */ 15,
           /* leastGain= */ 0.03);
+
+  private static final int FEWEST_IN_LARGE = 1 << 16;
+
+  /**
+   * Whether passes over a graph cost enough to be spared. The journal's "cheap doubt" has what that
+   * changes.
+   */
+  public static boolean isLarge(Graph graph) {
+    return graph.partition().total() >= FEWEST_IN_LARGE;
+  }
 }
