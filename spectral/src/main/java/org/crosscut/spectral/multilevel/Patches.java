@@ -86,16 +86,20 @@ final class Patches {
     return next;
   }
 
-  /** A node for each patch. */
-  Aggregates nodes() {
+  int count() {
+    return count;
+  }
+
+  /** A node for each patch, of which votes may have left only so many. */
+  Aggregates nodes(int left) {
     int stride = Math.max(1, size / ROWS_A_PATCH);
     int sampled = Math.ceilDiv(tile.rows, stride);
     for (int i = 0; i < sampled; i++) {
       queue[i] = tile.label[i * stride];
     }
-    Members members = Members.of(queue, sampled, count);
+    Members members = Members.of(queue, sampled, left);
     return Contraction.ofSums(
-        count,
+        left,
         (patch, sums) -> {
           int from = members.start()[patch];
           int to = members.start()[patch + 1];

@@ -11,8 +11,10 @@ import org.crosscut.spectral.tuning.Tuning;
  * for each cluster, votes make those pure, and the {@link Siblings} among them are joined.
  *
  * @param cluster the vertices in a mean cluster
+ * @param block the rows in a usual block, of which the tile holds several; zero if it may not, and
+ *     so may have cut through a family of close communities
  */
-record Tile(TileGraph graph, double cluster, Tuning tuning) {
+record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   /** A vertex belongs in a tile, or in a community, that has this share of its votes. */
   static final float QUORUM = 1f / 3;
 
@@ -25,10 +27,24 @@ record Tile(TileGraph graph, double cluster, Tuning tuning) {
   /** Regions are pure enough to be compared once a sweep moves less than this share. */
   private static final double CALM_SHARE = 0.15;
 
-  /**
-   * Where communities keep less, so few votes leave them mixed, and the tile counts for nothing.
-   */
-  private static final double LEAST_KEPT_SHARE = 0.92;
+  // The same among close communities, before they are joined and after.
+  private static final double CALM_CLOSE = 0.05;
+  private static final double CALM_JOINED = 0.015;
+
+  /** In mean clusters. Without a penalty on size, a region would flood its whole family. */
+  private static final double USUAL_JOINED = 3;
+
+  /** Regions that keep this share of the votes that were held out need no more sweeps. */
+  private static final double CLEAR_SHARE = 0.92;
+
+  /** With less, more sweeps would leave them mixed, and the tile counts for nothing. */
+  private static final double HOPELESS_SHARE = 0.45;
+
+  /** Regions that are so many times larger than is expected may have fused communities. */
+  private static final double MOST_IN_CLEAR = 4;
+
+  /** Close communities keep so many times as much of those votes as of the others. */
+  private static final double CONFIRMED_SHARE = 0.82;
 
   /** Rows that together have less of their votes in the tile may belong to a community outside. */
   private static final double SURE_SHARE = 0.55;
@@ -41,10 +57,11 @@ record Tile(TileGraph graph, double cluster, Tuning tuning) {
    *
    * @param community by row, or a negative label; empty if the tile counts for nothing
    * @param sure marks each 64 rows whose communities need no votes on the whole graph
+   * @param isClear whether nearly all votes stay in their community
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Found(short[] community, int count, long[] sure) {
-    static final Found NOTHING = new Found(new short[0], 0, new long[0]);
+  record Found(short[] community, int count, long[] sure, boolean isClear) {
+    static final Found NOTHING = new Found(new short[0], 0, new long[0], true);
   }
 
   /** Searches so many rows, from one on. Only the {@link Regions#FREE} ones take part. */
@@ -54,29 +71,65 @@ record Tile(TileGraph graph, double cluster, Tuning tuning) {
     }
     int atHome = graph.sizes(0)[TileGraph.OFFSET + Regions.FREE];
     int patchSize = (int) Math.min(cluster / tuning.seedsACluster(), MOST_IN_PATCH);
-    int wanted = tuning.nodesACluster() * (int) Math.ceil(atHome / cluster);
-    Numbering regions =
-        Merging.fragments(new Patches(graph, patchSize, seed).nodes(), wanted, tuning);
-    if (regions.count() > MOST_REGIONS) {
+    Patches patches = new Patches(graph, patchSize, seed);
+    int count = joined(patches.nodes(patches.count()), atHome, CALM_SHARE);
+    if (count == 0) {
       return Found.NOTHING;
     }
-    graph.renumber(regions.number());
-    Numbering whole = Siblings.of(graph, purify(regions.count(), CALM_SHARE * atHome)).joins();
-    graph.renumber(whole.number());
     // Chance parts had split each row's votes for its own community.
-    graph.sweep(DoubleStream.generate(() -> 1).limit(whole.count()).toArray());
-    if (Siblings.of(graph, whole.count()).keptShare() < LEAST_KEPT_SHARE) {
-      return Found.NOTHING;
+    graph.sweep(DoubleStream.generate(() -> 1).limit(count).toArray());
+    double kept = Siblings.of(graph, count).keptShare();
+    if (kept >= CLEAR_SHARE) {
+      // One region that has flooded a bank's faint communities keeps everything too.
+      boolean isFlooded = atHome > count * MOST_IN_CLEAR * Math.max(cluster, block);
+      return isFlooded ? Found.NOTHING : found(count, true);
     }
-    long[] sure =
-        Marks.where(Math.ceilDiv(length, Long.SIZE), word -> graph.nearShare(word) > SURE_SHARE);
-    return new Found(Arrays.copyOf(graph.label, length), whole.count(), sure);
+    return kept < HOPELESS_SHARE || block == 0 ? Found.NOTHING : close(atHome, patchSize, seed);
   }
 
-  /** Returns the number of regions that are left. */
-  private int purify(int regions, double calmMoves) {
+  /**
+   * Starts again for close communities, whose patches are mixed until they have voted. Such
+   * communities never keep nearly all. But unlike mixtures, they keep about as much of the edges
+   * that were held out as of those that voted.
+   */
+  private Found close(int atHome, int patchSize, long seed) {
+    graph.clear();
+    int size = Math.max(patchSize, Math.ceilDiv(graph.rows, TileGraph.MOST_LABELS));
+    Patches patches = new Patches(graph, size, seed);
+    int grown = purify(patches.count(), CALM_SHARE * atHome, cluster);
+    int count = joined(patches.nodes(grown), atHome, CALM_CLOSE);
+    if (count == 0) {
+      return Found.NOTHING;
+    }
+    count = purify(count, CALM_JOINED * atHome, USUAL_JOINED * cluster);
+    boolean isPure = Siblings.of(graph, count).keptShare() >= CONFIRMED_SHARE * graph.keptShare();
+    return isPure ? found(count, false) : Found.NOTHING;
+  }
+
+  /** Merges, purifies and joins. Returns the regions that are left, or zero if too many are. */
+  private int joined(Aggregates patches, int atHome, double calmShare) {
+    int wanted = tuning.nodesACluster() * (int) Math.ceil(atHome / cluster);
+    Numbering regions = Merging.fragments(patches, wanted, tuning);
+    if (regions.count() > MOST_REGIONS) {
+      return 0;
+    }
+    graph.renumber(regions.number());
     // Two close communities part only if several regions last in them. Joining is for Siblings.
-    double usualSize = cluster / tuning.nodesACluster();
+    int parts = purify(regions.count(), calmShare * atHome, cluster / tuning.nodesACluster());
+    Numbering whole = Siblings.of(graph, parts).joins();
+    graph.renumber(whole.number());
+    return whole.count();
+  }
+
+  private Found found(int count, boolean isClear) {
+    long[] sure =
+        Marks.where(
+            Math.ceilDiv(graph.rows, Long.SIZE), word -> graph.nearShare(word) > SURE_SHARE);
+    return new Found(Arrays.copyOf(graph.label, graph.rows), count, sure, isClear);
+  }
+
+  /** Votes for a region beyond the usual size count less. Returns the number that are left. */
+  private int purify(int regions, double calmMoves, double usualSize) {
     double[] appeal = new double[regions];
     for (int sweep = 0; sweep < tuning.purifyingSweeps(); sweep++) {
       int[] size = graph.sizes(regions);

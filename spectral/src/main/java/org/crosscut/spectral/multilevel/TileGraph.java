@@ -32,11 +32,15 @@ final class TileGraph {
   private static final int USUAL_VOTE = 64;
   private static final int GAUGED_PLACES = 16;
 
+  /** One row in so many shows what the regions keep. */
+  private static final int MEASURED_ROW = 16;
+
   /** One edge in this many is held out of the rows; a power of two. */
   private static final int HELD_OUT = 8;
 
   // A tally is a voter's stamp, above a sum of votes times appeal, above a label.
   private static final int LABEL_BITS = 11;
+  static final int MOST_LABELS = (1 << LABEL_BITS) - OFFSET;
   private static final int STAMP_SHIFT = 50;
   private static final int FULL_APPEAL = 1 << 10;
 
@@ -201,6 +205,27 @@ final class TileGraph {
       size[OFFSET + label[v]]++;
     }
     return size;
+  }
+
+  /** Of the votes between regions that are not held out, about the share inside one. */
+  double keptShare() {
+    long kept = 0;
+    long all = 1;
+    for (int v = 0; v < rows; v += MEASURED_ROW) {
+      for (int e = start[v]; label[v] >= 0 && e < start[v + 1]; e++) {
+        int other = label[neighbour(entry[e])];
+        all += other < 0 ? 0 : vote(entry[e]);
+        kept += other == label[v] ? vote(entry[e]) : 0;
+      }
+    }
+    return (double) kept / all;
+  }
+
+  /** Sets all rows free again that are at home. */
+  void clear() {
+    for (int v = 0; v < rows; v++) {
+      label[v] = (short) (label[v] == Regions.OUT ? Regions.OUT : Regions.FREE);
+    }
   }
 
   /** Joins regions. */

@@ -23,6 +23,21 @@ import org.crosscut.spectral.tuning.Tuning;
  */
 final class Tiles {
   private static final int CLUSTERS_A_TILE = 8;
+  private static final int BLOCKS_A_TILE = 5;
+
+  /** Fewer may be whole banks, and a tile that held one would fuse its faint communities. */
+  private static final int FEWEST_BLOCKS = 200;
+
+  /** {@link Siblings} costs the cube of a tile's regions. */
+  private static final int MOST_CLUSTERS_A_TILE = 80;
+
+  /** In longer blocks, no communities are sought that are under a quarter of this. */
+  private static final int SMALL_BLOCK = 2048;
+
+  /** The share of the expected clusters that tiles of close communities must show. */
+  private static final double FEWEST_CLOSE = 0.85;
+
+  private static final int GAUGED_PLACES = 64;
   private static final int FEWEST_IN_TILE = 1 << 15;
 
   /** Smaller clusters are found after a few turns anyway, and a tile would have too many. */
@@ -53,18 +68,24 @@ final class Tiles {
       int k,
       Tuning tuning,
       long seed) {
-    double cluster = (double) vertices / k;
+    if (vertices < 2 * FEWEST_IN_TILE) {
+      return 0;
+    }
+    // With k far too high, a tile as long as a few clusters would not hold one community.
+    double usual = usualBlock(graph);
+    double block = usual * FEWEST_BLOCKS > vertices ? 0 : usual;
+    double cluster = Math.max((double) vertices / k, block < SMALL_BLOCK ? 0 : SMALL_BLOCK / 4);
     double longest =
         Math.clamp(
-            CLUSTERS_A_TILE * cluster,
+            Math.clamp(BLOCKS_A_TILE * block, CLUSTERS_A_TILE * cluster, MOST_CLUSTERS_A_TILE * cluster),
             FEWEST_IN_TILE,
             TileGraph.MOST_ROWS / (1 + 2 * MOST_SHIFT) - 2 * Long.SIZE);
     if (vertices < 2 * longest || cluster < FEWEST_IN_CLUSTER) {
       return 0;
     }
     Partition tiles = inWords(graph, (int) longest);
-    Pool<Tile> searchers = new Pool<>(() -> new Tile(new TileGraph(), cluster, tuning));
-    List<Tile.Found> found =
+    Pool<Tile> searchers = new Pool<>(() -> new Tile(new TileGraph(), cluster, block, tuning));
+    List<Tile.Found> searched =
         Parallel.map(
             tiles.ranks(),
             place -> {
@@ -73,6 +94,7 @@ final class Tiles {
               long salt = Hashing.mix(seed, graph.first(), place);
               return searchers.lend(tile -> tile.search(graph, label, from, length, salt));
             });
+    List<Tile.Found> found = withoutFusedFamilies(graph, searched, cluster);
     // A tile that has fused all its communities passes too. Only most tiles together are evidence.
     long inPassed = found.stream().mapToLong(tile -> tile.community().length).sum();
     if (2 * Collectives.sum(graph.team(), inPassed) < graph.partition().total()) {
@@ -85,6 +107,19 @@ final class Tiles {
         found.size(),
         tile -> write(found.get(tile), base + own.first(tile), label, sure, tiles.first(tile)));
     return all.total();
+  }
+
+  /** Tiles of close communities count only if together they have about as many as k expects. */
+  private static List<Tile.Found> withoutFusedFamilies(
+      Graph graph, List<Tile.Found> tiles, double cluster) {
+    double lead =
+        tiles.stream()
+            .filter(tile -> !tile.isClear())
+            .mapToDouble(tile -> tile.count() - FEWEST_CLOSE * tile.community().length / cluster)
+            .sum();
+    return Collectives.sum(graph.team(), lead) >= 0
+        ? tiles
+        : tiles.stream().map(tile -> tile.isClear() ? tile : Tile.Found.NOTHING).toList();
   }
 
   /** Tiles of about so many rows, counted in words of 64. */
@@ -103,16 +138,40 @@ final class Tiles {
 
   /** The way from a row to the nearer end of its community, or zero if neither is in reach. */
   private static int toNearestEnd(Graph graph, int row, int reach) {
+    Block block = blockAround(graph, row, 2 * reach);
+    int nearer = Math.abs(block.from) < Math.abs(block.to) ? block.from : block.to;
+    return Math.abs(nearer) < reach ? nearer : 0;
+  }
+
+  /** The median length of the blocks around some rows, averaged over the ranks. Collective. */
+  private static double usualBlock(Graph graph) {
+    int places = Math.min(GAUGED_PLACES, graph.owned() / Long.SIZE);
+    int[] length =
+        Parallel.map(
+                places,
+                i -> blockAround(graph, graph.owned() / places * i, TileGraph.MOST_ROWS))
+            .stream()
+            .mapToInt(block -> block.to - block.from)
+            .sorted()
+            .toArray();
+    double median = places == 0 ? 0 : length[places / 2];
+    return Collectives.sum(graph.team(), median * graph.owned()) / graph.partition().total();
+  }
+
+  /** The range in which a few rows have most of their neighbours, as ways from the first. */
+  private record Block(int from, int to) {}
+
+  private static Block blockAround(Graph graph, int row, int reach) {
     Rows rows = graph.rows();
     rows.read(row, row + Long.SIZE);
     int[] way =
         Arrays.stream(rows.target(), 0, rows.size())
-            .filter(slot -> slot < graph.owned() && Math.abs(slot - row) < 2 * reach)
+            .filter(slot -> slot < graph.owned() && Math.abs(slot - row) < reach)
             .map(slot -> slot - row)
             .sorted()
             .toArray();
     if (way.length < Long.SIZE) {
-      return 0;
+      return new Block(0, 0);
     }
     // The best range, if each neighbour in it gains one and each row costs a little.
     double cost = way.length / 2.0 / (1 + way[3 * way.length / 4] - way[way.length / 4]) / FALL;
@@ -122,8 +181,7 @@ final class Tiles {
       low = i - low < cost * (way[i] - way[low]) && i < way.length / 2 ? i : low;
       high = i - high > cost * (way[i] - way[high]) && i > way.length / 2 ? i : high;
     }
-    int nearer = Math.abs(way[low]) < Math.abs(way[high]) ? way[low] : way[high];
-    return Math.abs(nearer) < reach ? nearer : 0;
+    return new Block(way[low], way[high]);
   }
 
   private static void write(Tile.Found tile, int base, int[] label, long[] sure, int firstWord) {
