@@ -15,6 +15,9 @@ import org.crosscut.spectral.tuning.Tuning;
  * the money.
  */
 record PiecePlan(int communities, int labels) {
+  /** Up to so many communities, each number is tried. The steps then grow with it. */
+  private static final int EVERY_CUT = 32;
+
   /**
    * @param size descending
    * @param topShare the mean over accounts of the share of their money that their heaviest edge has
@@ -36,12 +39,18 @@ record PiecePlan(int communities, int labels) {
   }
 
   private static PiecePlan best(long[] size, int labels, double stays) {
-    double[] grain = new double[Math.min(labels, size.length) + 1];
-    Arrays.parallelSetAll(grain, cut -> new PiecePlan(cut, labels).grain(size, stays));
+    int most = Math.min(labels, size.length);
+    int[] cuts =
+        IntStream.concat(
+                IntStream.iterate(0, cut -> cut < most, cut -> cut + 1 + cut / EVERY_CUT),
+                IntStream.of(most))
+            .toArray();
+    double[] grain = new double[cuts.length];
+    Arrays.parallelSetAll(grain, i -> new PiecePlan(cuts[i], labels).grain(size, stays));
     return IntStream.range(0, grain.length)
         .boxed()
-        .max(Comparator.comparingDouble(cut -> grain[cut]))
-        .map(cut -> new PiecePlan(cut, labels))
+        .max(Comparator.comparingDouble(i -> grain[i]))
+        .map(i -> new PiecePlan(cuts[i], labels))
         .orElseThrow();
   }
 

@@ -8,6 +8,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 
 /**
@@ -69,6 +70,11 @@ record SpareLabels(Graph graph, Survey survey, Drafts drafts, int k, Tuning tuni
    * few more as can hold the pieces. If one will do, the smallest that does loses least.
    */
   private int[] inPlaceOfPairs(int[] label, ClusterTotals totals, int[] largestFirst, int planned) {
+    int spare = k - largestFirst.length;
+    // So few labels cost no grain, and halves are the tightest pieces. The largest may be two.
+    if (spare <= Effort.DEFAULT.doubtfulShare() * k) {
+      return Arrays.copyOf(largestFirst, spare);
+    }
     // A community whose money goes through a few accounts has no more pieces than those.
     double[] squares = drafts.sizes(label, v -> (double) survey.degree(v) * survey.degree(v));
     double[] room = new double[largestFirst.length];
@@ -80,7 +86,6 @@ record SpareLabels(Graph graph, Survey survey, Drafts drafts, int k, Tuning tuni
           return Math.min(
               totals.accounts(c) / tuning.fewestAccounts(), effective / EFFECTIVE_IN_PIECE);
         });
-    int spare = k - room.length;
     int count = 0;
     for (double more = 0; count < room.length && (count < planned || more < spare); count++) {
       more += Math.max(0, room[count] - 1);
