@@ -66,7 +66,7 @@ final class Couplings {
 
   /** Within 3% of tanh, the belief that a sum of couplings gives, and the same on every machine. */
   static float belief(float field) {
-    float x = Math.clamp(field, -3, 3);
+    float x = Math.min(3, Math.max(-3, field));
     return x * (27 + x * x) / (27 + 9 * x * x);
   }
 }

@@ -9,12 +9,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Tables;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
@@ -120,14 +118,13 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
 
   /** How many of the chosen communities {@link #halved} would halve. */
   int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
-    int[] label = new int[graph.slots()];
-    long[] voters = Marks.filter(voters(), v -> chosen[draft.community()[v]]);
-    return halve(draft, voters, label, effort, seed) - draft.communities();
+    return halve(draft, chosen, new int[graph.slots()], effort, seed) - draft.communities();
   }
 
-  /** Labels the voters with their communities or halves, and returns the number of labels. */
-  private int halve(Draft draft, long[] voters, int[] label, Effort effort, long seed) {
+  /** Labels the chosen voters with their communities or halves. Returns the number of labels. */
+  private int halve(Draft draft, boolean[] chosen, int[] label, Effort effort, long seed) {
     progress.stage("halve");
+    long[] voters = Marks.filter(voters(), v -> chosen[draft.community()[v]]);
     Vertices.setAll(
         label, graph.owned(), v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
     graph.refresh(label);
@@ -172,19 +169,31 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   }
 
   /**
-   * With each community halved that is really several. Beyond k, those that lose least by it are
-   * joined again. Empty if there is nothing to halve, or that gains too little: any part of a map
-   * can be halved, and joining such halves again only leaves ragged borders.
+   * A draft after a halving.
+   *
+   * @param parted marks the owned vertices of the communities that were halved
    */
-  Optional<Draft> halved(Draft draft, Effort effort, long seed) {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Finer(Draft draft, long[] parted) {}
+
+  /**
+   * With each chosen community halved that is really several. Beyond k, those that lose least by it
+   * are joined again. Empty if there is nothing to halve, or that gains too little: any part of a
+   * map can be halved, and joining such halves again only leaves ragged borders.
+   */
+  Optional<Finer> halved(Draft draft, boolean[] chosen, Effort effort, long seed) {
     int[] label = new int[graph.slots()];
-    int count = halve(draft, voters(), label, effort, seed);
+    int[] community = draft.community();
+    int count = halve(draft, chosen, label, effort, seed);
     if (count == draft.communities()) {
       return Optional.empty();
     }
-    Vertices.setAll(label, graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]);
+    double[] lost = sizes(community, v -> label[v] >= draft.communities() ? 1 : 0);
+    long[] parted = Marks.filter(core.free(), v -> lost[community[v]] > 0);
+    Vertices.setAll(label, graph.owned(), v -> label[v] < 0 ? community[v] : label[v]);
     return Optional.of(settled(label, count, PIECES, seed))
-        .filter(finer -> count <= k || gain(draft, finer, PIECES) > effort.leastGain());
+        .filter(finer -> count <= k || gain(draft, finer, PIECES) > effort.leastGain())
+        .map(finer -> new Finer(finer, parted));
   }
 
   /** Marks the owned accounts that hold beliefs. Rings, processors and chains do not. */
@@ -206,12 +215,9 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     Arrays.stream(core.trees().peeled()).forEach(v -> label[v] = Regions.OUT);
     int[] community = Arrays.copyOf(label, graph.owned());
     long[] voters = voters();
-    int[] silent = Indices.where(graph.owned(), v -> label[v] >= 0 && !Marks.has(voters, v));
     graph.refresh(label);
     Erosion erosion = new Erosion(votes, label, count);
-    Vertices.assign(graph, label, silent, Regions.OUT);
-    Settling.moveInPlace(votes.graph(), label, voters, count, seed);
-    Vertices.assign(graph, label, silent, Tables.select(community, silent));
+    Settling.amongInPlace(votes.graph(), label, voters, count, seed);
     boolean[] eroded = erosion.eroded(label);
     Marks.forEach(voters, v -> community[v] = eroded[community[v]] ? community[v] : label[v]);
     return searchedWhole(label, community, count, cut, seed);
@@ -251,7 +257,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     progress.stage("aggregates");
     regions.merge(core.trees(), spareNodes(k));
     progress.stage("purify");
-    regions.purify();
+    regions.purify(this::voters);
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
     regions.separate(votes.inChain());
     progress.stage("eigenvectors");

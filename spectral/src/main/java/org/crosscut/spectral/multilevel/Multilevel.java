@@ -128,7 +128,15 @@ public final class Multilevel implements AutoCloseable {
 
   private Outcome cluster() {
     Entry seeded = new Entry(plain, plain.fromSeeds(seed), false);
-    if (!isInDoubt(seeded)) {
+    Search.Verdict first = seeded.draft().verdict();
+    boolean isInDoubt = isInDoubt(seeded);
+    if (!isInDoubt && first.unclear() + first.neighbours() > tolerated) {
+      // Neighbouring communities are no cause for doubt, but plain votes leave some of their
+      // accounts with each other.
+      seeded = new Entry(plain, plain.settled(seeded.draft(), seed), false);
+      isInDoubt = isInDoubt(seeded);
+    }
+    if (!isInDoubt) {
       int weak = seeded.draft().verdict().chance();
       return new Outcome(
           new Solution(finished(seeded), islands.count(), weak, false, false), false, true);
@@ -227,7 +235,7 @@ public final class Multilevel implements AutoCloseable {
     for (int cut = 0; cut < effort.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
       long salt = Hashing.mix(seed, cut);
       Draft before = draft;
-      if (draft.verdict().weak() <= tolerated
+      if (draft.verdict().chance() <= tolerated
           && !isWorthIt(
               draft,
               salt,
@@ -240,24 +248,45 @@ public final class Multilevel implements AutoCloseable {
       }
       draft = drafts.settled(draft, salt);
     }
+    return halved(drafts, draft);
+  }
+
+  /** In a large graph, a later pass tests only the halves that the last one made. */
+  private Entry halved(Drafts drafts, Draft first) {
+    Draft draft = first;
+    Optional<boolean[]> halves = Optional.empty();
     for (int pass = 0; pass < effort.mostHalvings(); pass++) {
       long salt = Hashing.mix(seed, pass);
       Draft before = draft;
-      if (!isWorthIt(
-          draft,
-          ~salt,
-          some ->
-              drafts.halvesAmong(before, some, effort, salt)
-                  >= effort.doubtfulShare() * effort.triedCommunities())) {
+      if (halves.isEmpty()
+          && !isWorthIt(
+              draft,
+              ~salt,
+              some ->
+                  drafts.halvesAmong(before, some, effort, salt)
+                      >= effort.doubtfulShare() * effort.triedCommunities())) {
         return new Entry(drafts, draft, true);
       }
-      Optional<Draft> finer = drafts.halved(draft, effort, salt);
+      boolean[] all = new boolean[draft.communities()];
+      Arrays.fill(all, true);
+      Optional<Drafts.Finer> finer = drafts.halved(draft, halves.orElse(all), effort, salt);
       if (finer.isEmpty()) {
         return new Entry(drafts, draft, true);
       }
-      draft = finer.get();
+      draft = finer.get().draft();
+      halves = finer.filter(_ -> Effort.isLarge(graph)).map(this::halves);
     }
     return new Entry(drafts, draft, false);
+  }
+
+  /** By community, whether most of it comes from one that was halved. */
+  private boolean[] halves(Drafts.Finer finer) {
+    int[] label = finer.draft().community();
+    int count = finer.draft().communities();
+    double[] lead = Vertices.sizes(graph, label, count, v -> Marks.has(finer.parted(), v) ? 1 : -1);
+    boolean[] halves = new boolean[count];
+    IntStream.range(0, count).forEach(c -> halves[c] = lead[c] > 0);
+    return halves;
   }
 
   /**
@@ -309,7 +338,9 @@ public final class Multilevel implements AutoCloseable {
     int[] hidden = core.ringsWithTrees();
     int[] kept = Tables.select(label, hidden);
     Vertices.assign(graph, label, hidden, Regions.OUT);
-    Refinement.refineInPlace(graph, label, k, REFINING_SWEEPS, CALM_REFINING, seed);
+    // What later sweeps move in a large graph, the refinement on raw edges moves again.
+    int sweeps = Effort.isLarge(graph) ? 1 : REFINING_SWEEPS;
+    Refinement.refineInPlace(graph, label, k, sweeps, CALM_REFINING, seed);
     Vertices.assign(graph, label, hidden, kept);
   }
 }

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -8,6 +9,7 @@ import org.crosscut.spectral.multilevel.Cover.Series;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.sketch.Cells;
+import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 
 /**
@@ -51,6 +53,11 @@ final class Regions {
 
   /** Votes are worked out as they are read, unless a larger share of the rows must go on voting. */
   private static final double MOST_SHARE_UNSTORED = 0.2;
+
+  /** If so many sweeps of purifying leave a larger share without a firm region, votes give way. */
+  private static final int PROBING_SWEEPS = 2;
+
+  private static final double MOST_LOOSE_SHARE = 0.7;
 
   private static final int GRAIN = 1 << 16;
 
@@ -214,10 +221,28 @@ final class Regions {
     }
   }
 
-  /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
-  void purify() {
+  /**
+   * Votes until nearly all have settled. After merging, neighbours agree far more often. If few
+   * agree even so, votes would freeze a large graph's regions while they are still mixed, and
+   * {@link Settling} takes over.
+   *
+   * @param believers marks the owned vertices that would take part in that
+   */
+  void purify(Supplier<long[]> believers) {
     double calm = tuning.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
-    voteAgain(new Series(tuning.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
+    int sweeps = tuning.purifyingSweeps();
+    if (Effort.isLarge(graph) && uncovered > LEAST_PURIFIED_SHARE) {
+      firm = voteAgain(new Series(PROBING_SWEEPS, 0, wantedRegions() / 2));
+      sweeps -= PROBING_SWEEPS;
+      long loose = Collectives.sum(graph.team(), graph.owned() - Marks.count(firm));
+      if (loose > MOST_LOOSE_SHARE * vertices) {
+        Settling.amongInPlace(graph, label, believers.get(), count(), seed);
+        cover.adopt(count());
+        cover.dropEmpty();
+        return;
+      }
+    }
+    var _ = voteAgain(new Series(sweeps, calm * vertices, wantedRegions() / 2));
   }
 
   /** Parts each open region into its marked owned vertices and the others. */
@@ -238,17 +263,20 @@ final class Regions {
     return new Series(tuning.growingSweeps(), calm * vertices * uncovered, wantedRegions());
   }
 
-  private void voteAgain(Series series) {
+  /** Marks the owned vertices that need vote no more. */
+  private long[] voteAgain(Series series) {
     silenceProcessors();
-    vote(series);
+    Ballot ballot = vote(series);
     restoreProcessors();
     cover.dropEmpty();
+    return ballot.firm();
   }
 
-  private void vote(Series series) {
+  private Ballot vote(Series series) {
     Ballot ballot = cover.ballot(closed);
     ballot.excuse(firm);
     cover.vote(ballot, series);
+    return ballot;
   }
 
   private void silenceProcessors() {

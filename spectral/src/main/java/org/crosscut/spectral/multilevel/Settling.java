@@ -7,10 +7,12 @@ import org.crosscut.base.Hoist;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.tuning.Effort;
 
 /**
  * Lets single accounts find their communities, by votes in which each counts as far as it is sure.
@@ -42,6 +44,9 @@ final class Settling {
   private static final double ODDS = 2;
 
   private static final int MOST_SWEEPS = 16;
+
+  /** A large community takes longer to grow out of noise, and halving what is left costs more. */
+  private static final int MOST_SWEEPS_IF_LARGE = 32;
 
   /** Sweeps end with one that moves a smaller share of the accounts. */
   private static final double CALM_SHARE = 0.03;
@@ -100,12 +105,23 @@ final class Settling {
     Vertices.setAll(label, label.length, v -> label[v] >> BELIEF_BITS);
   }
 
+  /** The same, and the other owned vertices keep their labels unheard. The halo is left right. */
+  static void amongInPlace(Graph votes, int[] label, long[] members, int count, long seed) {
+    int[] silent =
+        Marks.list(Marks.filter(Marks.others(members, votes.owned()), v -> label[v] >= 0));
+    int[] kept = Tables.select(label, silent);
+    Vertices.assign(votes, label, silent, Regions.OUT);
+    moveInPlace(votes, label, members, count, seed);
+    Vertices.assign(votes, label, silent, kept);
+  }
+
   /** The evidence is by community, and 1 for the mean account's. */
   private void run(double[] first, double[] evidence, long seed) {
     double[] size = first.clone();
 
     double calm = CALM_SHARE * votes.partition().total();
-    for (int turn = 0; turn < 2 * MOST_SWEEPS; turn++) {
+    int sweeps = Effort.isLarge(votes) ? MOST_SWEEPS_IF_LARGE : MOST_SWEEPS;
+    for (int turn = 0; turn < 2 * sweeps; turn++) {
       for (int c = 0; c < count; c++) {
         appeal[1 + c] =
             (float) (evidence[c] * StrictMath.pow((1 + first[c]) / (1 + size[c]), CROWDING));

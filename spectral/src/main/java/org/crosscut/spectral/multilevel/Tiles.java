@@ -77,7 +77,8 @@ final class Tiles {
     double cluster = Math.max((double) vertices / k, block < SMALL_BLOCK ? 0 : SMALL_BLOCK / 4);
     double longest =
         Math.clamp(
-            Math.clamp(BLOCKS_A_TILE * block, CLUSTERS_A_TILE * cluster, MOST_CLUSTERS_A_TILE * cluster),
+            Math.clamp(
+                BLOCKS_A_TILE * block, CLUSTERS_A_TILE * cluster, MOST_CLUSTERS_A_TILE * cluster),
             FEWEST_IN_TILE,
             TileGraph.MOST_ROWS / (1 + 2 * MOST_SHIFT) - 2 * Long.SIZE);
     if (vertices < 2 * longest || cluster < FEWEST_IN_CLUSTER) {
@@ -148,8 +149,7 @@ final class Tiles {
     int places = Math.min(GAUGED_PLACES, graph.owned() / Long.SIZE);
     int[] length =
         Parallel.map(
-                places,
-                i -> blockAround(graph, graph.owned() / places * i, TileGraph.MOST_ROWS))
+                places, i -> blockAround(graph, graph.owned() / places * i, TileGraph.MOST_ROWS))
             .stream()
             .mapToInt(block -> block.to - block.from)
             .sorted()

@@ -28,6 +28,14 @@ public final class Search {
    */
   private static final double MOST_EXCESS_LOSS = 1.25;
 
+  /** Two clusters are well apart with this share of the link that chance halves of them have. */
+  private static final double MOST_OF_CHANCE = 0.3;
+
+  /** A link within a family has so many times what stray payments would give it. */
+  private static final double KIN_IN_STRAYS = 20;
+
+  private static final double LEAST_CUT_IN_FAMILY = 0.1;
+
   private final Nodes nodes;
   private final Goal goal;
   private final State start;
@@ -53,12 +61,20 @@ public final class Search {
    * @param suspect the same, up to half of the way: the clusters may then be communities that the
    *     votes could not tell apart, though halving can
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
+   * @param neighbours those that would count as blurred, were they not clearly one of a family
    * @param gain over the first labels, as a share
    */
   public record Verdict(
-      int clusters, int weak, int chance, int faint, int suspect, int unclear, double gain) {
+      int clusters,
+      int weak,
+      int chance,
+      int faint,
+      int suspect,
+      int unclear,
+      int neighbours,
+      double gain) {
     public double[] fields() {
-      return new double[] {clusters, weak, chance, faint, suspect, unclear, gain};
+      return new double[] {clusters, weak, chance, faint, suspect, unclear, neighbours, gain};
     }
 
     public static Verdict of(double[] fields) {
@@ -69,7 +85,8 @@ public final class Search {
           (int) fields[3],
           (int) fields[4],
           (int) fields[5],
-          fields[6]);
+          (int) fields[6],
+          fields[7]);
     }
   }
 
@@ -77,7 +94,8 @@ public final class Search {
   @SuppressWarnings("ArrayRecordComponent")
   public record Found(int[] label, Verdict verdict) {
     /** What the ranks have that do not search. */
-    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0, 0));
+    public static final Found ELSEWHERE =
+        new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0, 0, 0));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -155,6 +173,7 @@ public final class Search {
     int weak = 0;
     int chance = 0;
     int faint = 0;
+    int neighbours = 0;
     int unclear = goal.k() - clusters.count();
     for (int c = 0; c < clusters.count(); c++) {
       Body body = state.clusters[c];
@@ -164,10 +183,12 @@ public final class Search {
         double share = closest < 0 ? 0 : links.votes(closest) / body.votesCut();
         boolean isWeak = objective.isWeak(body);
         boolean blurs = share > goal.tuning().blurredShare();
+        boolean isNeighbour = blurs && !isWeak && isInFamily(clusters, c, allVotes);
         weak += isWeak ? 1 : 0;
         chance += objective.isChance(body) ? 1 : 0;
         faint += objective.mayBeNoise(body) ? 1 : 0;
-        unclear += isWeak || blurs ? 1 : 0;
+        unclear += (isWeak || blurs) && !isNeighbour ? 1 : 0;
+        neighbours += isNeighbour ? 1 : 0;
       }
     }
     double retention =
@@ -184,7 +205,31 @@ public final class Search {
         faint + (4 * clarity < 1 ? spare : 0),
         faint + (2 * clarity < 1 ? spare : 0),
         unclear,
+        neighbours,
         worth(state) / firstWorth - 1);
+  }
+
+  /**
+   * Whether a cluster's closest neighbour is only the largest of several, and well apart from it. A
+   * border that is drawn wrongly leads to one neighbour alone. On a map all have several, but there
+   * a small error is much of the cut.
+   */
+  private static boolean isInFamily(Nodes clusters, int cluster, double allVotes) {
+    Body own = clusters.body()[cluster];
+    Links links = clusters.links()[cluster];
+    int closest = links.heaviest();
+    Body other = clusters.body()[links.other(closest)];
+    double between = links.votes(closest);
+    double here = own.votes() - own.votesCut() + between;
+    double there = other.votes() - other.votesCut() + between;
+    double strays = own.votesCut() / allVotes;
+    return own.votesCut() > LEAST_CUT_IN_FAMILY * own.votes()
+        && between < MOST_OF_CHANCE * here * there / (here + there)
+        && IntStream.range(0, links.size())
+            .anyMatch(link ->
+                link != closest
+                    && links.votes(link)
+                        > KIN_IN_STRAYS * strays * clusters.body()[links.other(link)].votes());
   }
 
   private double worth(State state) {
