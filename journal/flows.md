@@ -126,3 +126,23 @@ Reading and merging the sums by day are a quarter of the search, and the habits 
 
 **Heap.** Two banks' searches held at most 35 MB for 790,000 accounts among 1,000,000 ids, and 22 MB for 390,000 among 700,000. The estimate is 6 bytes an id and 36 an own account, or 2.2 GB at full size, where it was about 3.
 The hub's 2 bytes an account are only reckoned. Both now count in the choice of a team.
+
+## At full size
+
+With 28 days of rows, the search was a bank's longest work after its upload, and kept under three of four cores busy.
+
+One bank of 8.5 million accounts and 128 million pairs was replayed on four cores of a quiet machine, beside the other rows. Each row adds one change, and has the median and range of three warm runs. All sent and stored the same bytes.
+
+| Change | Seconds | CPU seconds |
+|---|--:|--:|
+| None | 11.1 (10.6 to 12.2) | 32.3 (31.0 to 36.1) |
+| Habits: a payer's pairs are added up first, and a bit spares the payees that only become active | 10.3 (10.2 to 10.8) | 31.5 (31.1 to 33.2) |
+| The pool asks from the start for the size that earlier shards needed | 9.7 (8.8 to 9.7) | 29.1 (26.4 to 29.2) |
+| Scores, inner links and joints on all cores, in flat loops | 8.1 (7.7 to 8.2) | 27.1 (25.5 to 27.6) |
+| Runs are merged from both ends | 7.4 (7.1 to 7.7) | 24.6 (23.7 to 26.2) |
+| Batches of 512 sums a run, not 2,048 | 6.9 (6.6 to 7.4) | 22.9 (21.9 to 24.9) |
+
+That is 180 ns a pair, or 120 CPU seconds at full size. I expected most from the habits, which were over a quarter of a crowded machine's profile. Here their gain is within the noise.
+Decoding the sums and two scattered reads for each would be about 35 ns, so the search is at five times its floor. The profile is flat, and merging the runs is its largest part.
+
+The table of labels cost that bank 2.6 CPU seconds in a first round, and was left alone. [The divided bank](divided-bank.md) moves the search to the leader, from the round's start.
