@@ -28,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Topics of a table's changes. */
 class ChangeTopicsTest extends OnABroker {
   /** The tests share a bank. */
-  private static final String APART = "'disjoint_from':['debezium','upserts','undeclared']";
+  private static final String APART =
+      "'disjoint_from':['debezium','upserts','undeclared','oracle']";
 
   private static Command keyed(String topic, int partitions, String key) {
     Command command = new Command(scene, topic, partitions);
@@ -162,6 +163,19 @@ class ChangeTopicsTest extends OnABroker {
     command.once();
     assertEquals(Set.of("upserts-1@5", "upserts-1@6"), scene.deadLetters("upserts").keySet());
     assertEquals(before.plus(2, 30_200), scene.books());
+  }
+
+  @Test
+  void offsetsOrderOraclesChangesSinceSeveralMayShareAChangeNumber() {
+    Command command = keyed("oracle", 1, "id");
+    String event = "{'op':'%s','source':{'scn':'77'},'after':%s}";
+    send(command, 0, "1", event.formatted("c", json("'id':1,'amount':1,'status':'booked'")));
+    send(command, 0, "1", event.formatted("u", json("'id':1,'amount':1,'status':'failed'")));
+    send(command, 0, "2", event.formatted("c", json("'id':2,'amount':2,'status':'booked'")));
+    send(command, 0, "2", event.formatted("u", json("'id':2,'amount':4,'status':'booked'")));
+    command.once();
+    assertEquals(Map.of(), scene.deadLetters("oracle"));
+    assertEquals(before.plus(1, 400), scene.books());
   }
 
   @Test

@@ -17,14 +17,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which nested fields are asked about, and which records share a batch. */
 class RecordReaderTest {
-  private static Item read(String profile, String value) {
+  private static RecordReader reader(String profile) {
     Profile declared = Profile.parse(profile.replace('\'', '"'));
     var reading =
         new FeedSettings.Reading("default", declared, null, List.of(), false, Unchecked.REFUSE);
+    return new RecordReader(Rules.of(Profile.NONE, reading, List.of("a", "b")), reading, "a");
+  }
+
+  private static Item read(RecordReader reader, String value) {
     byte[] bytes = value.replace('\'', '"').getBytes(UTF_8);
-    Item item =
-        new RecordReader(Rules.of(Profile.NONE, reading, List.of("a", "b")), reading, "a")
-            .read(new ConsumerRecord<>("t", 0, 0, new byte[0], bytes));
+    return reader.read(new ConsumerRecord<>("t", 0, 0, new byte[0], bytes));
+  }
+
+  private static Item read(String profile, String value) {
+    Item item = read(reader(profile), value);
     assertNull(item.problem);
     return item;
   }
@@ -71,6 +77,13 @@ class RecordReaderTest {
       })
   void otherNestedFieldsStopNoFeed(String more) {
     assertNull(read("{}", json("'amount':1," + more)).question);
+  }
+
+  @Test
+  void anUndeclaredStatusIsNoticedAfterARecordThatPassed() {
+    RecordReader reader = reader("{}");
+    assertNull(read(reader, json("'amount':1,'stage':'booked'")).problem);
+    assertNotNull(read(reader, json("'amount':1,'stage':'declined'")).problem);
   }
 
   @Test

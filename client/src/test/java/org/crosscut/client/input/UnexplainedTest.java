@@ -69,7 +69,15 @@ class UnexplainedTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"memo,rent,order cancelled", "kyc_check,complete,pending", "stage,draft,pending"})
+  @CsvSource({
+    "memo,rent,order cancelled",
+    "kyc_check,complete,pending",
+    "stage,draft,pending",
+    "description,Rent paid,Order cancelled",
+    "beneficiary,The Void,The Void",
+    "dispute,'',pending",
+    "email_notification,sent,failed"
+  })
   void aWordAmongOthersIsNone(String heading, String one, String other) throws IOException {
     Path file = file("," + heading, "a,x,b,y,1," + one, "a,x,b,z,2," + other);
     assertEquals(2, rows(file, InputOptions.DEFAULT).size());

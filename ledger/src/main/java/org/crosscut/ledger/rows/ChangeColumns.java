@@ -28,12 +28,13 @@ public final class ChangeColumns {
 
   /**
    * Places in a database's log, as SQL Server, Delta, Debezium, Qlik and Airbyte give them. They go
-   * before a version of the row's own, which a delete does not raise.
+   * before a version of the row's own, which a delete does not raise. Oracle's SCN is none, since
+   * several changes of a row may share one.
    */
   private static final List<String> POSITIONS =
       List.of(
           ("crosscutsequence seqval startlsn commitversion syschangeversion sourcelsn lsn"
-                  + " sourcechangelsn changelsn sourcescn scn headerchangeseq abcdclsn")
+                  + " sourcechangelsn changelsn headerchangeseq abcdclsn")
               .split(" "));
 
   private final Layout layout;

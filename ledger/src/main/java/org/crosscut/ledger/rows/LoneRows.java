@@ -390,6 +390,7 @@ public final class LoneRows {
           isCurrency
               || field == currencyField
               || Feed.mayDelete(layout.header().get(field), value)
+              || StatusWatch.mayBeUnpaid(value)
               || Direction.mark(value, meaningsOfYes[field]) != null;
       clues.add(telling || value.isEmpty() ? value : "?");
     }

@@ -17,7 +17,8 @@ final class StatusWatch {
   private static final Predicate<String> NAMES_ANOTHER_SUBJECT =
       Pattern.compile(
               "kyc|aml|sanction|screen|review|alert|case|sync|export|reconcil|account|acct|konto"
-                  + "|card|customer|client|party|invoice|order|deliver|ship")
+                  + "|card|customer|client|party|invoice|order|deliver|ship"
+                  + "|fraud|risk|dispute|chargeback|notif|mail|sms")
           .asPredicate();
 
   private static final Set<String> PAID =
@@ -27,6 +28,13 @@ final class StatusWatch {
           Standing.UNPAID
               + " vorgemerkt abgelehnt storniert gereserveerd geweigerd attente annulé refusé"
               + " pendiente rechazado sospeso annullato");
+
+  /** One of these must stand before a status. "Rent paid" and "Order cancelled" are memos. */
+  private static final Set<String> OF_A_PAYMENT =
+      words(
+          "payment transaction transfer txn tx booking entry settlement status umsatz zahlung buchung"
+              + " überweisung betaling transactie paiement virement opération pago operación"
+              + " pagamento en in");
 
   /** As in "Payment is pending". Anything longer is a text. */
   private static final int MOST_WORDS = 3;
@@ -58,12 +66,27 @@ final class StatusWatch {
     return !NAMES_ANOTHER_SUBJECT.test(name);
   }
 
+  /** Whether a row with this value may be refused, though it stands alone. */
+  static boolean mayBeUnpaid(String value) {
+    return UNPAID.contains(statusIn(value));
+  }
+
+  /** The word that would be the status, or "". */
+  private static String statusIn(String value) {
+    int from = Math.max(value.lastIndexOf(' '), value.lastIndexOf('_')) + 1;
+    String last = value.substring(from).toLowerCase(Locale.ROOT);
+    if (from == 0 || !(PAID.contains(last) || UNPAID.contains(last))) return last;
+    List<String> words = List.of(value.toLowerCase(Locale.ROOT).split("[ _]+", -1));
+    return words.size() <= MOST_WORDS && words.stream().anyMatch(OF_A_PAYMENT::contains)
+        ? last
+        : "";
+  }
+
   /** Takes in a row, and says whether the column may still be a status. */
   boolean see(Row row) {
     String value = row.bare(field).strip();
     if (value.isEmpty() || !values.add(value)) return true;
-    List<String> words = List.of(value.toLowerCase(Locale.ROOT).split("[\\s_]+", -1));
-    String last = words.size() <= MOST_WORDS ? words.getLast() : "";
+    String last = statusIn(value);
     if (UNPAID.contains(last)) {
       if (firstUnpaid == 0) {
         firstUnpaid = row.line();
