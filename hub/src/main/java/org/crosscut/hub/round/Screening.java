@@ -18,7 +18,7 @@ import org.crosscut.spectral.pass.Survey;
  * Searches for the groups to propose. The graph has no payments with non-members, so households
  * look closed in it, and would take the places of rings. Where banks have such payments, the hub
  * therefore asks those banks what each member of each group leaks, before it fills its places. The
- * answers travel beside the banks' refined labels.
+ * answers travel while the banks refine.
  */
 final class Screening {
   /** The search has too few edges for more groups than this. */

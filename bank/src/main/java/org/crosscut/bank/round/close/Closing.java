@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -94,36 +95,39 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
   }
 
   /**
-   * From the hub's labels to the last sums. The ledger is searched as soon as the watchlist has
+   * From the hub's labels to the last sums. The ledger and the names are searched as soon as the watchlist has
    * come, and the clusters' ids, which come last, are awaited last.
    */
   private Kept refine(
       TableDraft table, Activity activity, NonMembers nonMembers, RingMemory memory) {
     HubPost hub = new HubPost(post);
-    try (Aside<RingEvidence> begun =
-        new Aside<>(
-            "evidence",
-            () ->
-                new RingEvidence(
-                    post,
-                    voters,
-                    hub.receiveWatchlist(Watchlist.TOPIC).seats(),
-                    built.residue()))) {
-      Refining.Refined labels = Refining.run(built.share().pairs(), hub, progress);
+    try (Aside<Watchlist> listed =
+            new Aside<>("watchlist", () -> hub.receiveWatchlist(Watchlist.TOPIC));
+        Aside<RingEvidence> begun =
+            after(
+                listed,
+                "members' payments",
+                list -> new RingEvidence(post, voters, list.seats(), built.residue()));
+        Aside<byte[]> names =
+            after(
+                listed,
+                "members' names",
+                list -> table.namesOf(candidateOfRow(list).keySet().toIntArray()))) {
+      Refining.Refined labels =
+          Refining.run(built.share().pairs(), hub, nonMembers::screen, progress);
       progress.stage("sums");
-      if (nonMembers.hasAny()) nonMembers.screen();
       if (activity.isQuiet()) {
         Watchlist probe = hub.receiveWatchlist(Watchlist.PROBE_TOPIC);
         post.tellHub(
             Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(activity.touchedIn(probe)));
       }
       hub.receiveChanges(labels.byVertex());
-      Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
+      Watchlist list = listed.await();
       ShareSums sums =
           new ShareSums(
               built.share().pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
       try (Aside<RingEvidence> evidence =
-          new Aside<>("evidence", () -> begun.await().withPayers(sums.payersOfWatchedGhosts()))) {
+          after(begun, "payers' payments", some -> some.withPayers(sums.payersOfWatchedGhosts()))) {
         double[] fields = new double[TallySums.FIELDS * list.tallies()];
         double[] parts = new double[fields.length];
         nonMembers.addTo(list, fields, parts);
@@ -133,12 +137,23 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
         ShareSums.OfClusters clusters = sums.ofClusters(post.spec(), ids, idOfRow);
         post.tellHub(ClusterSums.TOPIC, () -> clusters.told().encode(ids.length));
         progress.stage("rings");
-        List<Member> members = table.label(idOfRow, candidateOfRow(list));
+        List<Member> members = table.label(idOfRow, candidateOfRow(list), names::await, progress);
         post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
         return new Kept(
             evidence.await().conclude(members, brief.incomeKey()), clusters.roundings());
       }
     }
+  }
+
+  private <T, R> Aside<R> after(Aside<T> first, String name, Function<T, R> work) {
+    return new Aside<>(
+        name,
+        () -> {
+          T given = first.await();
+          try (var _ = progress.span(name)) {
+            return work.apply(given);
+          }
+        });
   }
 
   private Int2IntMap tallyOfVertex(Watchlist list) {

@@ -136,6 +136,7 @@ final class NonMembers {
 
   /** Answers the hub's {@linkplain Watchlist#SCREEN_TOPIC screen}. Collective. */
   void screen() {
+    if (!hasAny) return;
     Watchlist list = Watchlist.decode(post.hearHub(Watchlist.SCREEN_TOPIC), post.map().rows());
     double[] sums = new double[TallySums.FIELDS * list.tallies()];
     double[] parts = new double[sums.length];

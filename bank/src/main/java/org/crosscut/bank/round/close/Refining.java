@@ -26,8 +26,12 @@ final class Refining {
   @SuppressWarnings("ArrayRecordComponent")
   record Refined(int limit, int[] byRow, int[] byVertex) {}
 
-  /** Waits for the hub's labels, refines them and tells the other sites. Collective. */
-  static Refined run(Pairs pairs, HubPost hub, Progress progress) {
+  /**
+   * Waits for the hub's labels, refines them and tells the other sites. Collective.
+   *
+   * @param beforeSweeps answers the hub, which then has work of its own meanwhile
+   */
+  static Refined run(Pairs pairs, HubPost hub, Runnable beforeSweeps, Progress progress) {
     Post post = hub.post();
     progress.stage("solve at hub");
     // Fresh memory takes seconds to get, and now there is time.
@@ -49,6 +53,7 @@ final class Refining {
       ClusterTotals totals =
           ClusterTotals.decode(Assignment.decodeTotals(post.hearHub(Assignment.TOTALS_TOPIC)));
       if (!hasFirmRows && Refinement.firmMayBeProcessor(totals)) rows.find(label, true);
+      beforeSweeps.run();
       RawRefinement.refineInPlace(
           rows,
           label,

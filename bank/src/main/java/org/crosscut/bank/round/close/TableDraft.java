@@ -1,5 +1,7 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.base.Progress;
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -135,30 +137,37 @@ public final class TableDraft implements AutoCloseable {
     return earlierRings;
   }
 
-  /**
-   * Starts to store the labels, which are by row. Returns all members of ring candidates, numbered
-   * and ordered by row. Collective.
-   */
-  List<LabelIndex.Member> label(int[] labels, Int2IntMap candidateOfRow) {
-    int[] rows = candidateOfRow.keySet().toIntArray();
+  /** Reads this rank's names of some rows, for {@link #label}. Any thread may. */
+  byte[] namesOf(int[] rows) {
     Int2IntMap idOfRow = new Int2IntOpenHashMap(rows, map.nameIdsOf(rows));
-    int[] marked = labels.clone();
-    for (int row : rows) marked[row] = ~labels[row];
+    return Packed.join(
+        Parallel.mapWithWaits(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow))
+            .toArray(byte[][]::new));
+  }
+
+  /**
+   * Starts to store the labels, which are by row, and takes them over. Returns all members of ring
+   * candidates, numbered and ordered by row. Collective.
+   *
+   * @param names waits for the members'
+   */
+  List<LabelIndex.Member> label(
+      int[] labels, Int2IntMap candidateOfRow, Supplier<byte[]> names, Progress progress) {
+    candidateOfRow.keySet().forEach(row -> labels[row] = ~labels[row]);
     storingLabels =
         new Aside<>(
             "label-table",
-            () ->
-                Parallel.mapWithWaits(
-                    parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
-    List<byte[]> found =
-        Parallel.map(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow));
-    ByteReader in =
-        new ByteReader(
-            Packed.join(Collectives.allGather(team, Packed.join(found.toArray(byte[][]::new)))));
+            () -> {
+              try (var _ = progress.span("storing labels")) {
+                return Parallel.mapWithWaits(
+                    parts.size(), i -> store(parts.get(i), labels, candidateOfRow));
+              }
+            });
+    ByteReader in = new ByteReader(Packed.join(Collectives.allGather(team, names.get())));
     List<LabelIndex.Member> members = new ArrayList<>();
     while (in.remaining() > 0) {
       int row = in.readVarInt();
-      members.add(new LabelIndex.Member(row, in.readBytes(), labels[row], candidateOfRow.get(row)));
+      members.add(new LabelIndex.Member(row, in.readBytes(), ~labels[row], candidateOfRow.get(row)));
     }
     members.sort(Comparator.comparingInt(LabelIndex.Member::number));
     return members;
