@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.BankResult;
@@ -95,8 +95,8 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
   }
 
   /**
-   * From the hub's labels to the last sums. The ledger and the names are searched as soon as the watchlist has
-   * come, and the clusters' ids, which come last, are awaited last.
+   * From the hub's labels to the last sums. The ledger and the names are searched as soon as the
+   * watchlist has come, and the clusters' ids, which come last, are awaited last.
    */
   private Kept refine(
       TableDraft table, Activity activity, NonMembers nonMembers, RingMemory memory) {

@@ -1,7 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.base.Progress;
-import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -9,12 +7,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.crosscut.bank.align.NameBins;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
@@ -167,7 +167,8 @@ public final class TableDraft implements AutoCloseable {
     List<LabelIndex.Member> members = new ArrayList<>();
     while (in.remaining() > 0) {
       int row = in.readVarInt();
-      members.add(new LabelIndex.Member(row, in.readBytes(), ~labels[row], candidateOfRow.get(row)));
+      members.add(
+          new LabelIndex.Member(row, in.readBytes(), ~labels[row], candidateOfRow.get(row)));
     }
     members.sort(Comparator.comparingInt(LabelIndex.Member::number));
     return members;
