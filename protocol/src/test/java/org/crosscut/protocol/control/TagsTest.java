@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.protocol.Json;
@@ -26,7 +28,7 @@ class TagsTest {
   void everyTypeHasATagOfItsOwn(Class<?> family) {
     assertEquals(JsonTypeInfo.Id.NAME, family.getAnnotation(JsonTypeInfo.class).use());
     assertFalse(tags(family).containsKey(""), "a type has no name in @JsonSubTypes");
-    assertEquals(Set.of(family.getPermittedSubclasses()), Set.copyOf(tags(family).values()));
+    assertEquals(concrete(family).collect(toSet()), Set.copyOf(tags(family).values()));
   }
 
   @Test
@@ -60,6 +62,12 @@ class TagsTest {
   @Test
   void anUnknownConstantIsANewerFormat() {
     assertNewer("\"quantum\"", Method.class, "constant \"quantum\"");
+  }
+
+  private static Stream<Class<?>> concrete(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(TagsTest::concrete)
+        : Stream.of(type);
   }
 
   private static void assertNewer(String stored, Class<?> type, String named) {
