@@ -2,6 +2,7 @@
 
 The aims were a p99 of 25 ms for acknowledgments and 5 ms for look-ups, at 60,000 transfers a second with rounds running.
 The largest gain came last, when the round left the leader ([workers](workers.md#which-voters-compute)); [the end of this page](#once-the-leader-only-serves) says what remained.
+The round has since left the idle class, [in which it could starve](tests-in-lanes.md#a-round-starved-beside-any-busy-process).
 
 Until that section, figures are milliseconds from `bench stream --accounts 300000 --k 200 --seconds 10`: 30 nodes and the load generator on 32 cores.
 A *quiet* machine ran nothing else, though its host had other tenants. A *shared* one had other work at a lower priority.
