@@ -1,6 +1,7 @@
 package org.crosscut.client.http;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -53,7 +54,10 @@ final class LastReceipt {
   /** Takes the reply to a request as {@link #addTo} gave it. */
   synchronized void hear(Request sent, Reply reply) {
     String lacked = reply.headers().firstValue(ReceiptHeaders.LACKED).orElse(null);
-    if (lacked != null && receipt.equals(sent.headers().get(ReceiptHeaders.RETURNED))) {
+    // After a 503 the bank may have yet to log its loss, and so must be shown it again.
+    if (lacked != null
+        && reply.status() != HttpURLConnection.HTTP_UNAVAILABLE
+        && receipt.equals(sent.headers().get(ReceiptHeaders.RETURNED))) {
       reporter.note(
           ("%s lacks a batch that it acknowledged at position %s, so its data is an old copy. Send"
                   + " again all that came after that copy. Then run 'crosscut accept-loss', unless"
