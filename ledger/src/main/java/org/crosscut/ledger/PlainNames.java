@@ -234,15 +234,18 @@ final class PlainNames {
     boolean isInsert = row.operation == Operation.INSERT;
     if (!row.payment && (isKnown || isInsert)) return Found.NOTHING;
     if (namesake == null) {
-      return isKnown || isInsert || !stands(plain(withOtherSign(row), row.otherBankEver()))
-          ? Found.NOTHING
+      if (isKnown || isInsert) return Found.NOTHING;
+      return !stands(plain(withOtherSign(row), row.otherBankEver()))
+          ? meetInAnotherRole(row)
           : besideOrRefuse(
               row,
               "a transfer with this id and the other sign was saved without a row_key. If this"
                   + " change replaces it, first send that one as a delete, under another key");
     }
     if (stands(namesake)) {
-      return agrees(namesake, row) || batch.sender().correct()
+      // Nobody is asked about a mirror, and leaving its change out would keep one too.
+      boolean replacesMirror = row.role == Role.MIRROR && !isKnown && !isInsert;
+      return agrees(namesake, row) || batch.sender().correct() || replacesMirror
           ? new Found(namesake, false)
           : besideOrRefuse(row, UNDECIDED);
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -225,6 +226,33 @@ class ChangesTest extends OneBank {
       send(log(unreached), BY_ROW, ADD);
     }
     assertPaid(121);
+  }
+
+  @Test
+  void underAnotherKeyAPlainRowDoesNotStayWhenItsPayerMovesToAnotherBank() {
+    bank.post(ids("a,x,b,y,1,@0,T"));
+    String turned = log("b,y,a,x,1,@0,T,r,2,u,booked");
+    assertRefused("conflict", () -> send(turned, BY_ROW));
+    send(turned, BY_ROW, CORRECT);
+    assertPaid(0);
+  }
+
+  @Test
+  void underAnotherKeyAnUpdateOrDeleteReachesAPlainMirrorUnasked() {
+    bank.post(ids("b,y,a,x,1,@0,T1", "b,y,a,x,2,@0,T2"));
+    assertCounts(
+        "corrected 2",
+        send(log("b,y,a,x,7,@0,T1,r1,2,u,booked", "b,y,a,x,2,@0,T2,r2,3,d,booked"), BY_ROW));
+    assertEquals(1, bank.ledger.totals().get(1).mirroredRows());
+  }
+
+  @Test
+  @KnownBug(
+      "a receipt that was saved without a key stays if its first change has another payer's bank")
+  void aPlainMirrorDoesNotStayWhenItsPayerMovesToAnotherBank() {
+    bank.post(ids("b,y,a,x,1,@0,T"));
+    send(keyed("a,y,a,x,1,@0,T,2,u"), BY_ID);
+    assertEquals(0, bank.ledger.totals().get(1).mirroredRows());
   }
 
   @Test
