@@ -31,6 +31,12 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   private static final double CALM_CLOSE = 0.05;
   private static final double CALM_JOINED = 0.015;
 
+  /** Close communities get so many times the patches and regions, or small ones are lost. */
+  private static final int FINER = 2;
+
+  /** With more in a tile, {@link Siblings} would cost more than all else. */
+  private static final int MOST_CLUSTERS_IF_FINER = 48;
+
   /** In mean clusters. Without a penalty on size, a region would flood its whole family. */
   private static final double USUAL_JOINED = 3;
 
@@ -44,7 +50,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   private static final double MOST_IN_CLEAR = 4;
 
   /** Close communities keep so many times as much of those votes as of the others. */
-  private static final double CONFIRMED_SHARE = 0.82;
+  private static final double CONFIRMED_SHARE = 0.85;
 
   /** Rows that together have less of their votes in the tile may belong to a community outside. */
   private static final double SURE_SHARE = 0.55;
@@ -72,7 +78,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
     int atHome = graph.sizes(0)[TileGraph.OFFSET + Regions.FREE];
     int patchSize = (int) Math.min(cluster / tuning.seedsACluster(), MOST_IN_PATCH);
     Patches patches = new Patches(graph, patchSize, seed);
-    int count = joined(patches.nodes(patches.count()), atHome, CALM_SHARE);
+    int count = joined(patches.nodes(patches.count()), atHome, 1, CALM_SHARE);
     if (count == 0) {
       return Found.NOTHING;
     }
@@ -94,10 +100,11 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
    */
   private Found close(int atHome, int patchSize, long seed) {
     graph.clear();
-    int size = Math.max(patchSize, Math.ceilDiv(graph.rows, TileGraph.MOST_LABELS));
+    int finer = atHome < MOST_CLUSTERS_IF_FINER * cluster ? FINER : 1;
+    int size = Math.max(patchSize / finer, Math.ceilDiv(graph.rows, TileGraph.MOST_LABELS));
     Patches patches = new Patches(graph, size, seed);
     int grown = purify(patches.count(), CALM_SHARE * atHome, cluster);
-    int count = joined(patches.nodes(grown), atHome, CALM_CLOSE);
+    int count = joined(patches.nodes(grown), atHome, finer, CALM_CLOSE);
     if (count == 0) {
       return Found.NOTHING;
     }
@@ -107,8 +114,8 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   }
 
   /** Merges, purifies and joins. Returns the regions that are left, or zero if too many are. */
-  private int joined(Aggregates patches, int atHome, double calmShare) {
-    int wanted = tuning.nodesACluster() * (int) Math.ceil(atHome / cluster);
+  private int joined(Aggregates patches, int atHome, int finer, double calmShare) {
+    int wanted = finer * tuning.nodesACluster() * (int) Math.ceil(atHome / cluster);
     Numbering regions = Merging.fragments(patches, wanted, tuning);
     if (regions.count() > MOST_REGIONS) {
       return 0;
