@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.Recovery.Turn;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -243,11 +244,12 @@ class RecoveryTest extends OneBank {
   }
 
   @Test
-  void aNotedDeclarationOutlivesARestart() throws IOException {
+  void aDeclarationIsNotedInAnEntryThatTheLastReleaseReads() throws IOException {
     bank.intake.note("declared");
     bank.restart();
     assertEquals(
         List.of(true, false), List.of(bank.intake.isNoted("declared"), bank.intake.isNoted("not")));
+    assertEquals(6, Envelope.version(bank.entries.getLast()));
   }
 
   @Test

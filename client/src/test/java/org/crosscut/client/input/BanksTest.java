@@ -49,6 +49,16 @@ class BanksTest {
   }
 
   @Test
+  void aBranchCountsAsItsBankOnlyUnderAStar() throws IOException {
+    var branch = file(FIVE, "a,x,BBBBDEFF500,y,1");
+    assertEquals(
+        List.of("a/x>b/y 1"), rows(branch, withOutsiders("'bank_names': {'BBBBDEFF*': 'b'}")));
+    for (String declared : List.of("BBBBDEFF", "BBBBDEFFXXX")) {
+      assertRefused(branch, withOutsiders("'bank_names': {'" + declared + "': 'b'}"), "BBBBDEFF*");
+    }
+  }
+
+  @Test
   void aBankThatMayBeAMemberIsNoOutsiderUntilItIsDeclaredOne() throws IOException {
     assertRefused(file(FIVE, "a,x,B,y,1"), withOutsiders(BY_IBAN), "--bank-names B=outsider");
     assertEquals(

@@ -27,6 +27,7 @@ class GreetingTest {
   void thisBuildTalksToRelease06OnceThatIsAtLevelThree() {
     Greeting own = Greeting.onLink("test/1", Levels.FOURTH);
     assertTrue(own.fits(of(LINK, 1, 3, 3)));
+    assertTrue(Greeting.onLink("test/1", Levels.GUARDS).fits(of(LINK, 1, 3, 3)));
     assertFalse(own.fits(of(LINK, 1, 3, 2)));
     assertFalse(own.fits(of(LINK, 1, 2, 2)));
   }
