@@ -54,3 +54,5 @@ so it is too high where many transfers share a pair. Bytes that were uploaded tw
 - **The spare bytes can be read at any time.** Banks stop counting their vertices once they serve, so they fell to 0, and a lost sheet would never
   have been asked for again. They are now taken at the last look before the commit.
 - **A mark is never held up for over 10 s.** A stopped node's engine works on, so its stage seemed to end 7 s late. Both now use the host's monotonic clock.
+- **A voter's own page is better than none.** Below level 4 voters copy no pages, so an idle one's passed for the hub's: no stages, and 96% without work.
+  Such a hub is now known from heartbeats, like its banks.

@@ -42,7 +42,7 @@ record TimelineTables(Timeline timeline, Terminal terminal) {
             .toList();
     if (!coarse.isEmpty()) {
       terminal.print(
-          "%nKnown only from heartbeats, to a second or more: %s.%nSuch a site is out of reach or below level 4, or the round had no bytes to spare.",
+          "%nKnown only from heartbeats, to a second or more: %s.%nSuch a site is out of reach or below level 4, or the round had no bytes to spare, or the next began at once.",
           String.join(", ", coarse));
     }
     if (limit != null) {

@@ -107,8 +107,9 @@ final class Lookout implements Onlooker {
     }
   }
 
-  /** Takes the hub's own sheet, at any voter. */
+  /** Takes the hub's own sheet, at any voter. Below level 4 that has only the voter itself. */
   synchronized void take(Gatherer.Gathered own) {
+    if (!voter.level().allows(Levels.FOURTH)) return;
     Request newest =
         request != null && request.round() == own.round() ? request : follow(voter.state());
     if (newest == null || newest.round() != own.round()) return;

@@ -106,6 +106,6 @@ public record Sheet(
   /** Another site's words end up on terminals. */
   public static String plain(String text) {
     return text.substring(0, Math.min(text.length(), MOST_NAME_CHARS))
-        .replaceAll("\\P{Print}", "?");
+        .replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?");
   }
 }

@@ -38,6 +38,14 @@ class SheetTest {
   }
 
   @Test
+  void aNodesNameKeepsItsLettersAndNoControl() {
+    Notes notes = readings(0, 2000, Use.COMPUTING, _ -> 0);
+    notes.begin("sample", 0, 0);
+    Sheet sheet = sum(copy("Crédit 銀行-1\u001b\u009b\u202e\n", notes, 2000, 0));
+    assertEquals("Crédit 銀行-1????", sheet.stages().getFirst().last());
+  }
+
+  @Test
   void aStageThatDiedWithItsNodeIsFinishedOnlyOnceASpareHas() {
     Notes dead = readings(0, 2000, Use.COMPUTING, _ -> 0);
     dead.begin("sample", 0, 0);

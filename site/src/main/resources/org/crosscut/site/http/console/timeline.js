@@ -189,7 +189,7 @@ export async function timelinePage(view) {
     card(
       'Each site’s stages',
       measured.length < Object.keys(timeline.sites).length &&
-        note('* Known only from heartbeats: out of reach, below level 4, or no bytes to spare'),
+        note('* Known only from heartbeats: out of reach, below level 4, or no bytes or time to spare'),
       chart(timeline),
     ),
     card('When machines had finished', null, legend(), phases(timeline)),
