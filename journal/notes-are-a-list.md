@@ -25,6 +25,7 @@ A case of 0.6 has its note inside its evidence. Copying them all when the level 
 **The list is bounded.** Refusing at the limit would leave no way on, since nothing deletes a note. So old notes lapse, those on open subjects last.
 
 **The tag now covers pins.** A program that reads a lead, pins it, and dismisses it with the first tag gets 412, where 0.6 gave 200. Excusing the caller's own pins was rejected, since analysts share tokens.
+At first the same befell a pin after a dismissal, and either's undoing. Those hide nothing, so they now pass their own token's notes on another matter. The console, whose readers may share one, asks for the strict rule.
 A tag still hashes as in 0.6, so voters of both releases agree on one for a lead without pins.
 
 ## The console
@@ -32,4 +33,4 @@ A tag still hashes as in 0.6, so voters of both releases agree on one for a lead
 Keeping each button in its place is not enough: a new note pushes the page down, and puts another row's button under the pointer. So a colleague's decision redraws nothing. It fills one line of fixed height, the page keeps its old tag, and the dialog shows the news before it saves.
 The watchlist's buttons had shared one key for the focus, so after a removal it fell on another account's Remove.
 
-**Tests.** `DeskTest`; `AnalystsTest`, whose random tabs go on while the level rises; `ColleaguesTest`, with two browsers.
+**Tests.** `DeskTest`; `AnalystsTest`, whose random tabs go on while the level rises; `ColleaguesTest`, with two browsers; `ProgramsTest`.

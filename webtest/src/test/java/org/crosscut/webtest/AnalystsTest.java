@@ -167,7 +167,8 @@ class AnalystsTest {
     Set<String> before = standing.getOrDefault(tab.subject, Set.of());
     assertEquals(before, Set.copyOf(notesIn(north.get(tab.subject))), tab.subject);
     boolean isWhole = tab.page.equals(WATCHLIST);
-    assertTrue(isWhole || notesIn(page).containsAll(before), tab.page);
+    boolean isOffTheList = isWhole && !north.json(tab.subject).has("watched");
+    assertTrue(isOffTheList || notesIn(page).containsAll(before), tab.page);
 
     String button = tab.buttons.get(random.nextInt(tab.buttons.size()));
     String note = "note " + notes++;
@@ -175,7 +176,8 @@ class AnalystsTest {
     boolean isBlind = random.nextInt(5) == 0;
     // Some colleagues share a token.
     Caller analyst = random.nextBoolean() ? north : scene.as("north", "analysis");
-    Reply reply = analyst.ask(isBlind ? call : call.withHeader("If-Match", tab.tag));
+    Request ofTab = call.withHeader("If-Match", tab.tag).withHeader("Prefer", "handling=strict");
+    Reply reply = analyst.ask(isBlind ? call : ofTab);
     statuses.add(reply.status());
 
     Set<String> after = Set.copyOf(notesIn(north.get(tab.subject)));

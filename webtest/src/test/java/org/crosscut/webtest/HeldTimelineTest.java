@@ -36,7 +36,8 @@ class HeldTimelineTest {
       Timeline timeline = hub.expect(200, Request.get(round + "/timeline")).as(Timeline.class);
       Timeline.Site own = requireNonNull(timeline.sites().get("hub"));
       assertFalse(own.measured(), own.toString());
-      assertTrue(own.stages().stream().anyMatch(it -> it.stage().equals("sparsify")), own.toString());
+      assertTrue(
+          own.stages().stream().anyMatch(it -> it.stage().equals("sparsify")), own.toString());
     }
   }
 }

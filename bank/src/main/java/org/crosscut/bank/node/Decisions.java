@@ -104,7 +104,7 @@ record Decisions(Voter<?, ?, ?> voter, Desk desk) {
   }
 
   private static void admit(Context request, Step step, Scene scene, boolean adds) {
-    Notes notes = scene.notes;
+    Notes notes = scene.notes.asSeenBy(request, own -> mayPass(step, own));
     if (scene.standing == null) {
       notes.requireUnchanged(request);
     } else if (step.deed().undoes()) {
@@ -114,6 +114,14 @@ record Decisions(Voter<?, ?, ?> voter, Desk desk) {
     } else if (!adds || !notes.areSeenBy(request)) {
       throw pinnedAlready(request, step, notes, scene.standing);
     }
+  }
+
+  /** Whether a note is on another matter. A dismissal would hide a lead that was just pinned. */
+  private static boolean mayPass(Step step, Remark note) {
+    return step.deed().isOnCase()
+        ? !note.action().isOnCase()
+            || !step.caseName().equals(note.lead() + "@" + note.clustering())
+        : step.deed() == Deed.RESTORE && note.action().isOnCase();
   }
 
   static Notes.Unseen pinnedAlready(Context request, Step pin, Notes notes, Note first) {

@@ -31,7 +31,8 @@ record WatchRoutes(
       String etag,
       List<Remark> notes,
       @Nullable List<String> flows,
-      @Nullable String omitted) {}
+      @Nullable String omitted,
+      @Nullable Boolean unseen) {}
 
   private record Watching(int limit, @Nullable Long clustering, List<Watched> accounts) {}
 
@@ -64,7 +65,8 @@ record WatchRoutes(
         notes.tag(),
         notes.remarks(),
         latest == null ? null : flows.idsWith(watch.name(), latest),
-        latest == null ? null : flows.omittedAround(watch.name(), latest));
+        latest == null ? null : flows.omittedAround(watch.name(), latest),
+        ledger.knows(watch.name().getBytes(UTF_8)) ? null : true);
   }
 
   private static Notes notesOf(List<Step> watches) {
@@ -91,9 +93,12 @@ record WatchRoutes(
     watchlist(request);
   }
 
-  /** A watch on a mistyped id, or on another bank's, would find nothing and never say why. */
+  /**
+   * A watch on a mistyped id, or on another bank's, would find nothing. Before the first load there
+   * is nothing to tell those by, and only the watchlist can say so later.
+   */
   private void requireOwn(String account) {
-    if (ledger.knows(account.getBytes(UTF_8))) return;
+    if (ledger.accounts() == 0 || ledger.knows(account.getBytes(UTF_8))) return;
     throw new ApiError(
         404,
         "no payment here names such an account of this bank. Only its own can be watched; for one that has had no payment yet, add unseen=true");

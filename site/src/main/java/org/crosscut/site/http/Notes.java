@@ -2,6 +2,7 @@ package org.crosscut.site.http;
 
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.protocol.Json;
@@ -17,6 +18,9 @@ public record Notes(String subject, List<Remark> remarks) {
   private static final String NO_NOTES = "\"none\"";
 
   private static final int TAG_CHARS = 32;
+
+  /** Each costs a hash of the list. */
+  private static final int MOST_PASSED = 16;
 
   /** A refusal whose reply shows the notes. They are no part of its message, which is audited. */
   public static final class Unseen extends RuntimeException {
@@ -59,6 +63,21 @@ public record Notes(String subject, List<Remark> remarks) {
   /** The same, by their own tag. A proxy that compresses a reply makes that weak. */
   public boolean areNamedBy(Context request) {
     return matches(request, List.of(tag(), "W/" + tag()));
+  }
+
+  /**
+   * The earlier notes that the request names, if all since are its own token's and may be passed.
+   * Otherwise these. A caller whose token may be shared, such as the console, rules that out.
+   */
+  public Notes asSeenBy(Context request, Predicate<Remark> mayPass) {
+    if (String.valueOf(request.header("Prefer")).contains("handling=strict")) return this;
+    String caller = Call.of(request).caller().name();
+    for (int at = remarks.size() - 1; at >= Math.max(0, remarks.size() - MOST_PASSED); at--) {
+      if (!remarks.get(at).note().by().equals(caller) || !mayPass.test(remarks.get(at))) break;
+      Notes earlier = new Notes(subject, remarks.subList(0, at));
+      if (earlier.areNamedBy(request)) return earlier;
+    }
+    return this;
   }
 
   private static boolean matches(Context request, List<String> accepted) {

@@ -92,7 +92,7 @@ export async function getFile(path, query) {
 
 /** With an `etag`, it is done only if the notes are still those that came with that. */
 export async function post(path, body, etag = null) {
-  const headers = etag ? { 'If-Match': etag } : {};
+  const headers = etag ? { 'If-Match': etag, Prefer: 'handling=strict' } : {};
   const signal = AbortSignal.timeout(PATIENCE_MILLIS);
   return (await call(path, { method: 'POST', body: JSON.stringify(body), signal, headers })).json();
 }

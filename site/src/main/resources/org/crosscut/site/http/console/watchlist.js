@@ -16,6 +16,7 @@ export async function watchlistPage(view) {
   accounts.forEach(({ account }) => markWatched(account, true));
   const flows = (row) => {
     if (row.flows) return [flowLinks(clustering, row.flows), row.omitted && note(row.omitted)];
+    if (row.unseen) return note(`none: no payment names such an account of ${view.site}`);
     const since = row.notes[row.notes.findLastIndex(({ action }) => action === 'unwatch') + 1] ?? row;
     const isNew = !(Date.parse(since.at) < Date.parse(view.manifest?.requested_at));
     return note(isNew ? 'awaits the next round' : 'none: it has no new payment with a member bank');
