@@ -63,3 +63,6 @@ Each gave a wrong graph with exit code 0, and is now a refusal that names its de
 | `pending` under the heading `Info` | A column of at most 16 values that has a word for unpaid and one for paid, or only the former under a heading that is no text's | Headings such as `kyc_check` are passed over, or sound feeds would be refused. |
 | A cooperative bank's BIC | Exact, unless `*` is declared | A list of such groups was never going to be whole. It now only lets a declared bank code outweigh a group's head. |
 | A return to a virtual IBAN | Needs its payment, unless the parties' banks tell | One whose parties kept their roles was read rightly before, by luck, and is refused too. |
+
+The rule for statuses first took any value's last word, and so refused a small batch with the memos `Rent paid` and `Order cancelled`. A value of several words must now name a payment, as `Umsatz vorgemerkt` does.
+And `consume` kept its verdict on a booked record for the declined ones after it, since words for unpaid were not among the clues by which it remembers verdicts.

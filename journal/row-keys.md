@@ -61,3 +61,14 @@ The readers lost about 2,500 lines, and the rule added about as many. The estima
 - A false declaration still miscounts: a key that two rows share, or a sequence that a delete does not raise. A file says when deletes tie with rows. A batch only counts them as skipped, since an overwrite has the same bytes.
 - An update of the key itself needs a delete of the old one, as Debezium sends. Old images are ignored.
 - Old changes that come again under a new key of their batch, and have no `version`, set a row of 0.6 back until the later ones follow.
+- A receipt that was saved without a key stays if its first change names another payer's bank. Ids are each bank's own, so another bank's mirror with that id may be another payment.
+- A tombstone's lone key is judged by the record before it. The first record after a start of `consume` has none, and is taken to name its row.
+
+## What a test on real processes found
+
+| Fault | Cause | Now |
+|---|---|---|
+| A tombstone deleted another payment | The topic was keyed by the serial `id`, the `row_key` was a numeric `transaction_id`, and a lone value passed for that. | It is a dead letter. |
+| A payment stayed though it had failed | Oracle's SCN was taken for a sequence, but a row's changes may share one. | Offsets order them. |
+| With a key that is not the id, a plain row stayed when its payer moved to another bank | Only a key that is the id looked for it among the bank's own. | Both look, and ask. |
+| With such a key, a plain mirror could be neither updated nor deleted | The change was in doubt, and a mirror in doubt is left out. | It replaces the mirror. If they were twins, one is missing either way. |

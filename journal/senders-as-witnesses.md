@@ -17,5 +17,7 @@ That matters only when a bank is rolled back to before an earlier loss.
 
 It is a header, since the same key must give the same body. A batch costs one AES-GCM seal, one opening and one look-up of a key. At a follower that has yet to apply the sender's last batch it also costs a call to the leader.
 
+A sender forgets a receipt that the bank lacks, but not after a 503, when the loss may not be logged yet.
+
 **What is left.** A round between the rollback and that sender's next batch is published without the lost rows. A sender that returns no receipt shows nothing, nor does one whose folder was rolled back with the bank.
 A receipt is compared by its key for a week, and after that only by the count of rows.

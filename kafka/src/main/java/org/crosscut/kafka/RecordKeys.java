@@ -32,6 +32,14 @@ final class RecordKeys {
         .orElse(name);
   }
 
+  /** Whether it is a value with no field's name. */
+  static boolean isLone(byte @Nullable [] key) {
+    return key != null
+        && key.length > 0
+        && key[0] != '{'
+        && !new String(key, UTF_8).startsWith(STRUCT);
+  }
+
   /**
    * One value for each of the names, or none if the key has not all. It may be a JSON object, a
    * Struct as Kafka Connect writes one as text, or the value itself.

@@ -31,7 +31,6 @@ import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.Row;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -87,7 +86,16 @@ final class RecordReader {
   private final BitSet compound = new BitSet();
   private final BitSet numbers = new BitSet();
 
+  /** The partitions whose last record had a lone value as its key, and not that of its row. */
+  private final Set<Integer> keyedOtherwise;
+
   RecordReader(Rules rules, FeedSettings.Reading reading, String bank) {
+    this(rules, reading, bank, new HashSet<>());
+  }
+
+  RecordReader(
+      Rules rules, FeedSettings.Reading reading, String bank, Set<Integer> keyedOtherwise) {
+    this.keyedOtherwise = keyedOtherwise;
     allCorrect = reading.correct();
     profile = rules.profile();
     keys = new RecordKeys(profile);
@@ -127,7 +135,7 @@ final class RecordReader {
     undeclared.clear();
     try {
       if (record.value() == null) {
-        splitTombstone(record.key());
+        splitTombstone(record);
         judge(item);
       } else if (split(record.value(), item)) {
         judge(item);
@@ -151,14 +159,15 @@ final class RecordReader {
     return item;
   }
 
-  private void splitTombstone(byte @Nullable [] key) {
+  private void splitTombstone(ConsumerRecord<byte[], byte[]> record) {
     if (keys.names.isEmpty()) {
       throw new BadRecord(
           "it is a tombstone, and nothing says which row it deletes. If records are keyed by row,"
               + " declare that key with --row-key NAME");
     }
-    values.addAll(keys.read(key));
-    if (values.isEmpty()) {
+    values.addAll(keys.read(record.key()));
+    if (values.isEmpty()
+        || (RecordKeys.isLone(record.key()) && keyedOtherwise.contains(record.partition()))) {
       throw new BadRecord("it is a tombstone, and its key is not the row_key " + keys.names);
     }
     names.addAll(keys.names);
@@ -176,6 +185,16 @@ final class RecordReader {
             .sorted()
             .toList()
             .equals(own.stream().sorted().toList());
+  }
+
+  /** A lone value may be of another column, and then equal the key of a row that is not meant. */
+  private void noteKey(Item item, Layout layout) {
+    if (!RecordKeys.isLone(item.record.key())) return;
+    if (isKeyedByRow(item, layout)) {
+      keyedOtherwise.remove(item.record.partition());
+    } else {
+      keyedOtherwise.add(item.record.partition());
+    }
   }
 
   private void judge(Item item) {
@@ -197,6 +216,7 @@ final class RecordReader {
     Judged row = shape.rows.judge(values);
     Change change = row.change();
     if (change != null && change.isIgnored()) return;
+    if (change != null && change.sequence() != null) noteKey(item, shape.layout);
     if (change != null && change.sequence() == null && !isKeyedByRow(item, shape.layout)) {
       item.question =
           ("the record %s has no sequence, and its key is not its row's, so no offset orders it. Name"

@@ -59,6 +59,7 @@ final class Saver {
   private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Integer> mostRows = new ConcurrentHashMap<>();
   private final Set<Integer> hasWaited = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> keyedOtherwise = ConcurrentHashMap.newKeySet();
   private volatile int badInAll;
 
   Saver(
@@ -96,7 +97,7 @@ final class Saver {
 
   private Outcome save(
       int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
-    RecordReader reader = new RecordReader(rules, settings.reading(), bank.name());
+    RecordReader reader = new RecordReader(rules, settings.reading(), bank.name(), keyedOtherwise);
     // After a wait, little is read at first, since all that follows the next wait is read again.
     int size = hasWaited.remove(partition) ? ROWS_AFTER_A_WAIT : MOST_ROWS;
     Future<List<Item>> ahead = readAside(reader, records, 0, size);

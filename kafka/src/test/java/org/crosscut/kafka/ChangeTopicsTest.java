@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ChangeTopicsTest extends OnABroker {
   /** The tests share a bank. */
   private static final String APART =
-      "'disjoint_from':['debezium','upserts','undeclared','oracle']";
+      "'disjoint_from':['debezium','upserts','undeclared','oracle','serials']";
 
   private static Command keyed(String topic, int partitions, String key) {
     Command command = new Command(scene, topic, partitions);
@@ -176,6 +176,18 @@ class ChangeTopicsTest extends OnABroker {
     command.once();
     assertEquals(Map.of(), scene.deadLetters("oracle"));
     assertEquals(before.plus(1, 400), scene.books());
+  }
+
+  @Test
+  void aTombstoneWithAnotherColumnsValueDeletesNoRowThatHasItAsItsKey() {
+    Command command = keyed("serials", 1, "transaction_id");
+    send(command, 0, "1", json("'id':1,'tx_id':2,'amount':1,'op':'c','lsn':1"));
+    send(command, 0, "2", json("'id':2,'tx_id':3,'amount':4,'op':'c','lsn':2"));
+    send(command, 0, "2", json("'id':2,'tx_id':3,'amount':4,'op':'d','lsn':3"));
+    send(command, 0, "2", null);
+    command.once();
+    assertEquals(before.plus(1, 100), scene.books());
+    assertEquals(Set.of("serials-0@3"), scene.deadLetters("serials").keySet());
   }
 
   @Test
