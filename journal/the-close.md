@@ -1,0 +1,93 @@
+# From the last byte to publication
+
+**Problem.** At [full size](where-the-time-goes.md) the hub took 48 s from its last merge to its labels, and the close took 45 more. The aim for both is 30 s, and the limit is 9.
+**That is not reached.** The changes below were not timed at full size, and by arithmetic they take off 4 to 8 s, beside the second merge that [patches](patches.md) remove.
+
+Unless stated, figures are from a later round on 4.5 million accounts at three banks, in the shape of `feed --scattered`. Its messages were replayed into one bank of 23 million pairs, or into four ranks of the hub.
+They are warm CPU times on a crowded machine, good to a quarter. "Full" scales them by 29 at a bank and 89 at the hub, which ignores the cache and the disk.
+
+## Where the CPU goes
+
+| Stage, before these changes | CPU s | Full | Floor | What the floor counts |
+|---|--:|--:|--:|---|
+| Bank: coding both layers, with their sort | 0.8 | 23 | 4 | 17 symbols a row, at 5 ns |
+| Bank: table of labels | 0.6 | 17 | 4 | Two misses and 60 bytes hashed for each account |
+| Bank: labels, and those of ghosts | 0.17 | 5 | 1 | A miss and two symbols for each ghost |
+| Bank: refinement | 1.3 | 37 | 6 | A pass, and the doubtful rows twice |
+| Bank: sums | 0.22 | 6 | 3.5 | A pass, at 5.3 ns a pair |
+| Bank: rings | 0.3 | 9 | 1 | Storing the labels |
+| Hub: decoding and reversing, under the uploads | 2.7 | 240 | 30 | As in [the hub's entry](compact-hub.md#full-size) |
+| Hub: rows | 1.1 | 100 | 35 | The same |
+| Hub: degrees and components | 0.9 | 80 | 17 | A pass |
+| Hub: lasting ids | 0.15 | 13 | 2 | Two labels an account |
+| Hub: labels and holds; then rings, ids and cuts | 0.8; 0.55 | 70; 50 | 25 | A pass and a half |
+
+So a bank needs 57 CPU seconds once its labels have come, where 70 to 80 were measured on real machines. That is 14 to 20 s on four cores, and it was nearly all of a usual bank's 18.
+**The close is bound by one voter's cores, and not by its waits.** The search for flows and the table begin after the upload too. They took 243 CPU seconds, so a minute of that voter, however fast the hub is.
+
+**Trips.** Seven one-way trips follow the last byte: labels, ghosts' labels, changes, ids, sums, the commit and "served". The rings' evidence leaves the same changes by credits, a question, an answer and the bank's report, which makes nine.
+That is at most 1.1 s. Where most pairs cross, guessing the ghosts' labels adds up to four. None was removed.
+
+## What was changed
+
+### Under the measurement
+
+A bank's pages are at the hub before it has measured them. The hub now builds its rows, surveys and exchanges the degrees, and finds the islands meanwhile (06571147). A patch then has only its own rows surveyed again,
+and the islands are sought again only if it could join any. The labels were the same to the byte.
+
+That moves 80 CPU seconds, or 4 s and a gigabyte between ranks, from after the indexes to before them. It gains nothing if the indexes come first. The hub's stage `measure at banks` shows how long it still waits.
+
+### Settled rows sleep
+
+Refinement copied the rows of all accounts with under 75% of their weight inside: 36% of the accounts, and 12 million entries. Each of six turns read them all. But 7 million belonged to accounts with over 60% inside, which are only judged once they have less.
+
+| Option | Verdict |
+|---|---|
+| Copy no row above 60% | Saves most, but [loses up to 0.002 of the Rand index](refinement.md#cost). Not built. |
+| Fetch such rows when a neighbour has left | Another pass over the pairs for each sweep. Not built. |
+| Judge again only those whose neighbours have moved | A tenth of the stage more, but it would ignore the totals, which matter in a ring. Not built. |
+| **Copy them apart, and wake a row in the sweep after a neighbour has left its cluster** (8d9e16bd) | The same 23,955 moves, to the byte |
+
+An entry also became one number, which was not timed apart. The stage went from 1.29 s (1.07 to 1.52) to 0.92 (0.80 to 1.17), in nine runs of each side by side.
+On a quiet machine, `StageBench 1200000 18000000 12 2 3` took 56.4, 59.3 and 66.0 ns a pair before, and 48.8, 49.7 and 51.6 after. So it is a sixth to a quarter, or 2 to 3 s at full size.
+
+My first single runs showed a third. Half of that was the machine.
+
+### Searches beside the sweeps
+
+A bank with payments to non-members answered the hub's screen only after refining, so the rings were proposed a round trip later, and the ledger was searched later still. It now answers before its sweeps.
+The members' names are read as soon as the watchlist comes, and not after the sums (fc9bb36e). Both wait on a cold disk, which one machine does not show, so neither was timed. The timeline now has a span for each search.
+
+## What failed, or was not worth it
+
+- **Faster coding in the same format.** Writing an edge takes 58 ns, and so does reading it. I coded the weights in flat loops, with no division and no branch on a row's end. Writing them went from 20 to 17 ns, and reading the second layer from 41 to 35,
+  while the untouched first layer's two readings differed as much. That was 130 lines for a second of CPU at a bank, and was dropped.
+- **The sums in the first pass**, with corrections for the moves. The rings' pairs need the watchlist, which comes later, so the second pass would stay.
+- **Storing the labels before the ids have come.** The payers' payments and the evidence's trips take as long, beside it.
+- **The table of labels** has no method above a tenth of its profile.
+
+## What is left
+
+The budget for 30 s, from the slowest bank's index. All are estimates.
+
+| Step | Now | Aim | How |
+|---|--:|--:|---|
+| Patch | 0.5 | 0.5 | |
+| The solver | 12 to 30 | 8 | 2 |
+| Lasting ids | 1.5 | 0.5 | 3 |
+| Labels, and those of ghosts | 3 | 2 | 1 |
+| Refinement and sums | 9 to 15 | 6 | 1 |
+| Rings, storing and publication | 7 | 4 | 4 |
+| What is left of the flows and the table when the labels come | 10 to 30 | 0 | 1 |
+| All | 43 to 87 | 21 | |
+
+1. **Give the flows and the table other cores.** This is the largest step, and part of [the divided bank](divided-bank.md). The search shares nothing with the round but the cut, so an idle follower could begin it at the request.
+   The sieve and the sums go tile by tile. Only the moves and the woken accounts are shared, once a turn and once a sweep.
+2. **Search the tiles under the measurement.** `Tiles.labelInPlace` is about half of `regions`, some 100 CPU seconds or 5 s. Its result is by owned vertex and only a hint, so a patch of a few pairs does not spoil it.
+   It needs the trees, rings and processors first, which would be found twice, for 1 s. So it pays only where `measure at banks` lasts over a second. The votes that follow, the coarse graph and the eigenvectors must see the patched graph.
+3. **Send the fresh labels unmatched.** The final ids follow anyway. Whether to try last night's partition can be read from the table of overlaps, which saves two passes and an array of 0.9 GB a rank.
+4. **Find the payers of watched ghosts early**, from the ghosts' tiles, when the watchlist comes. Their search of the ledger and three trips then leave the tail. The spans will show whether that is the 7 s.
+5. **A format in columns**, if the hub falls behind the link. A gap's context now waits for the gap before it. With one context for a whole run, counts, gaps and weights could each be decoded in flat, interleaved loops.
+   I guess at half of the coding's CPU, for 1% more bytes.
+
+Aggregates that the banks supply were not tried.
