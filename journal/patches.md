@@ -52,3 +52,5 @@ Two banks with 200,000 accounts and a hub of three workers ran five audited roun
 | The hub and one bank | 3 | 20.8 |
 | One bank | 3 | 21.3, 20.9 |
 | None | 4 | 11.3, 11.3 |
+
+In a sixth, a worker of the hub was killed after the patch. A spare replayed its rank within the same attempt, and the exact error was 0.35.
