@@ -1,7 +1,7 @@
 # From the last byte to publication
 
 **Problem.** At [full size](where-the-time-goes.md) the hub took 48 s from its last merge to its labels, and the close took 45 more. The aim for both is 30 s, and the limit is 9.
-**That is not reached.** The changes below were not timed at full size, and by arithmetic they take off 4 to 8 s, beside the second merge that [patches](patches.md) remove.
+**That is not reached:** [a first round at full size](#at-full-size) took 121 s from the last index. None of the changes below was timed alone there.
 
 Unless stated, figures are from a later round on 4.5 million accounts at three banks, in the shape of `feed --scattered`. Its messages were replayed into one bank of 23 million pairs, or into four ranks of the hub.
 They are warm CPU times on a crowded machine, good to a quarter. "Full" scales them by 29 at a bank and 89 at the hub, which ignores the cache and the disk.
@@ -66,27 +66,37 @@ The members' names are read as soon as the watchlist comes, and not after the su
 - **Storing the labels before the ids have come.** The payers' payments and the evidence's trips take as long, beside it.
 - **The table of labels** has no method above a tenth of its profile.
 
+## At full size
+
+One first round on 32 machines, at 37950653, with all of the above. No bank needed a repair. The last page came at 196 s, the last index at 198, and the round took 319.
+
+**I had guessed wrongly that the rows would hide under the measurement.** It ended 2 s after the last page, so moving the components ahead gained nothing. The rows cost 2.4 times my scaled figure, and the five ranks ended them 8 s apart.
+The searches beside the sweeps took 1.4 s, and the payers' 2.
+
+| Step | Seconds until the last machine ended it | CPU s | Aim | How |
+|---|--:|--:|--:|---|
+| Rows | 19 | 242 at the hub | 3 | 2, 5 |
+| Degrees and components | 9 | 93 | 2 | 2 |
+| The solver | 32 | 360 | 10 | 2 |
+| Lasting ids, which a first round lacks | 0 | | 0.5 | 3 |
+| Labels, and those of ghosts | 9 | 17 a bank | 3 | 1 |
+| Refinement | 18 | 55 a bank | 6 | 1 |
+| Sums, rings and storing | 7 | 23 a bank | 4 | 1, 4 |
+| Waiting for the hub to join the flows on one thread, and publication | 26 | 28 at the hub | 1 | 1 |
+| All | 121 | | 30 | |
+
 ## What is left
 
-The budget for 30 s, from the slowest bank's index. All are estimates.
-
-| Step | Now | Aim | How |
-|---|--:|--:|---|
-| Patch | 0.5 | 0.5 | |
-| The solver | 12 to 30 | 8 | 2 |
-| Lasting ids | 1.5 | 0.5 | 3 |
-| Labels, and those of ghosts | 3 | 2 | 1 |
-| Refinement and sums | 9 to 15 | 6 | 1 |
-| Rings, storing and publication | 7 | 4 | 4 |
-| What is left of the flows and the table when the labels come | 10 to 30 | 0 | 1 |
-| All | 43 to 87 | 21 | |
+The aims are estimates. The hub's three steps are 700 CPU seconds, or 35 s on all of its cores, so overlap alone cannot reach them.
 
 1. **Give the flows and the table other cores.** This is the largest step, and part of [the divided bank](divided-bank.md). The search shares nothing with the round but the cut, so an idle follower could begin it at the request.
    The sieve and the sums go tile by tile. Only the moves and the woken accounts are shared, once a turn and once a sweep.
-2. **Search the tiles under the measurement.** `Tiles.labelInPlace` is about half of `regions`, some 100 CPU seconds or 5 s. Its result is by owned vertex and only a hint, so a patch of a few pairs does not spoil it.
-   It needs the trees, rings and processors first, which would be found twice, for 1 s. So it pays only where `measure at banks` lasts over a second. The votes that follow, the coarse graph and the eigenvectors must see the patched graph.
+2. **Send the far edges first, and write rows as the near ones arrive.** A row is whole once every bank's far edges and its own block's pages are there. Near pairs are about half of the bytes, or 13 s of the link, and all their weights would follow the fit.
+   It was [priced](upload-under-the-sampler.md#what-leaves-when) at 3 s, but rows, degrees and the search of tiles could all go block by block under it: about 450 CPU seconds, of which the link hides at most 260.
+   `Tiles.labelInPlace` reads only a tile's own rows, and its result is only a hint, so a patch does not spoil it. The votes that follow, the coarse graph and the eigenvectors must see the patched graph.
+   The link must not idle while the sample is fitted, so the far pairs would leave then, without their weights. Ranks should also be cut by entries, and not by rows, if that is what parts them.
 3. **Send the fresh labels unmatched.** The final ids follow anyway. Whether to try last night's partition can be read from the table of overlaps, which saves two passes and an array of 0.9 GB a rank.
-4. **Find the payers of watched ghosts early**, from the ghosts' tiles, when the watchlist comes. Their search of the ledger and three trips then leave the tail. The spans will show whether that is the 7 s.
+4. **Find the payers of watched ghosts early**, from the ghosts' tiles, when the watchlist comes. Their search of the ledger and three trips then leave the tail. That is about 2 s.
 5. **A format in columns**, if the hub falls behind the link. A gap's context now waits for the gap before it. With one context for a whole run, counts, gaps and weights could each be decoded in flat, interleaved loops.
    I guess at half of the coding's CPU, for 1% more bytes.
 
