@@ -66,3 +66,8 @@ The longest gap between acknowledgments, for a client that sends one small batch
 | `move-voter`, of the leader | 0.04, 0.12, 0.04 |
 
 The ledger was small, so `add-voter` took 7 s. It was not tried with a full-size one.
+
+## Details that the manual leaves out
+
+- If two sites both change all their addresses while they are out of touch, list one under `gateways` in the other's `node.json`.
+- If all of a site's former voters return with their old disks and settings, they stop as soon as a present voter or another site tells them. If none does within 3 s, they act as the site until then.

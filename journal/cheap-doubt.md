@@ -89,3 +89,7 @@ No loop has a fifth of the profile. Decoding is a sixth to a third, and is deare
 - A first halving still reads all communities 40 times, and up to 200 communities it has no trial. Its trial is the largest part of what a wrong k costs.
 - At full size a tile holds at most 1.5 million rows, which is little more than one family. Close tiles have not run there.
 - Tiles of close communities lose some small ones. Under 2% of them raise no doubt.
+
+## Details that the manual leaves out
+
+- The solver is about a third of the hub's work on a plain graph.

@@ -357,3 +357,14 @@ Two more faults came from the last runs on one machine:
 Ratis's election thread ends for good when it cannot save a term, and the voter stays a candidate. Not standing while the disk is known to fail would only narrow the window,
 since the probe runs every 1.5 s. So a candidate that has asked for no vote in ten election timeouts now restarts its replica, as after any other failure. `UnsavedTermTest` hangs
 without that. [A later entry](fault-test-porters.md) has the later runs of seeds 32686, 324149 and 911396.
+
+## Details that the manual leaves out
+
+- The checker rebuilds each snapshot from the acknowledged positions, runs [`verify`](../docs/verification.md) on it, and compares every read
+  with the clustering that it names. Each batch pays one new account, so a clustering that is off by one batch fails. It also demands that:
+
+  - A healthy node answers, and a bank with a quorum saves a batch, within 10 s.
+  - Every round has one ending at all sites, stays under the traffic bound, and is refused only for an outage or a cancel.
+  - A bad disk or a silent link shows in the status.
+  - A site with no fault computes a round only once.
+  - No account id is in the hub's replies, logs or disks.

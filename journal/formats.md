@@ -72,3 +72,8 @@ A cut of release 0.2 erased by its own date, however wrong. A voter whose checkp
 
 Readers of old outcomes, label tables and audits stay where they are. Those files are named by their content, in logged events and at other sites, so converting them would need
 agreement on new names, for clusterings that are gone after seven rounds. The log keeps what it needs to tell apart disks from before 0.4.
+
+## Details that the manual leaves out
+
+- From 0.4 or earlier, sums, clusterings, keys and offsets carry over. Old transfers have no id or booking day, so a window counts from their loading.
+  A file that 0.3 or 0.4 loaded is refused even under `--as-new` or `--changeover`. It is known by its first and last row, or by one of them on a day that it had. Another part of it, or one converted by `--rates`, is not recognized.

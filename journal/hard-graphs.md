@@ -56,3 +56,8 @@ meets.
 `nested`, where the promise is 2. Both runs recover the planted communities (Rand index 0.92 and
 0.95), but the promise is broken as written. Of twelve more graphs checked, nine passed, the
 textbook was no reference on two, and on `chains` it did not finish in four minutes.
+
+## Details that the manual leaves out
+
+- `verify` checks the grain because one giant cluster with k − 1 tiny ones has low conductances, but says nothing. For that reason a textbook run with such a result is skipped. So is one that, with k of 3 or more, gives one cluster over 90% of the accounts with three or more neighbours, and one whose bound provably rules out the promised grain.
+  Either independent run is skipped if the planted clusters themselves break its bound.

@@ -13,3 +13,7 @@ The manifest has no shared Service for clients, because a certificate names only
   One that came back at another address was ready within 20 s.
 
 No kubelet, container engine or image registry was at hand. So no pod has run, and the default base image, the read-only root, the volumes, the network policy and links between clusters are untried.
+
+## Details that the manual leaves out
+
+- The API server of Kubernetes 1.34 accepts the manifest.

@@ -79,3 +79,15 @@ When the first hub took over again, its newest clustering was one that no member
 - Two banks that are both gone for good leave only with [the hub operator's word](bugs/two-lost-banks.md).
 - In the fault test a guest pays the others, and nobody pays it. Its own nodes are struck only by a cut.
 - A file with no ids that extends a day which had rows with a leaver no longer has all of that day's rows, so it is refused until `--resume`.
+
+## Details that the manual leaves out
+
+- If all banks that a rebuilt hub knows of have left, one that still runs tells it of the others. Failing that, stop them all, make the hub a [new folder](../docs/security.md#renewing) from today's list, with `trust --left` for those banks, and rebuild it.
+- In three cases a hub cannot tell a lost bank from one that goes on elsewhere, and a trouble says that it waits:
+
+  - One of two banks is to be removed, and the hub has not heard it since the hub was promoted, rebuilt or restored.
+  - The bank was lost during another change of the members, which it alone may have logged.
+  - Several banks are lost, so none of them has the word of all the others.
+- A word counts only while its bank can confirm it to the hub. A withdrawal that comes too late gets 409, or 503 while that is unknown.
+- If a bank was removed while out of reach, it learns of that when it next calls the hub between rounds.
+- A bank that has left is refused. If it still calls, the hub calls back at its last known address and tells it the present members, with newcomers' certificates and gateways.

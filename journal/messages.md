@@ -1,7 +1,7 @@
 # The order of a round's messages
 
 A one-way trip on the slowest link takes 125 ms, and the whole round should take 6 or 7 s. The data path
-has seven trips ([the messages](../docs/round.md#messages)). The choices below were made by counting trips, and
+has seven trips ([the messages](#the-messages-of-a-round)). The choices below were made by counting trips, and
 the losing orders were not built.
 
 | Choice | Instead of | Effect |
@@ -102,3 +102,17 @@ With the hub 125 ms from the farthest banks and 40 ms from the nearest:
 
 A trip between banks adds only 40 ms, since the far banks hear from the near ones, which began earlier. No step waits
 for a heartbeat or a tick.
+
+## The messages of a round
+
+| From → to | Content, in order |
+|---|---|
+| Bank → bank | Digests of the accounts that the sender pays there. If its mirrors differ, the receiver asks for hashes, then for missing ids. |
+| Bank ↔ bank | Two coarse numbers for each, to [sample the edges between banks](../docs/sparsifier.md#edges-between-banks) |
+| Bank → hub | The sample, any repair as a patch, its measured error, and each pseudonym's last cluster |
+| Hub → bank | Each pseudonym's cluster, the clusters' rounded totals, and the proposed rings |
+| Bank ↔ bank | The cluster of each account that the receiver pays |
+| Bank → hub | The accounts that it moved, and its rounded sums for each cluster and ring |
+| Hub → bank | The tables of clusters and leads |
+
+`org.crosscut.protocol.wire` lists them all, and [privacy](../docs/privacy.md) says what they reveal.

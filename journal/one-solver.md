@@ -96,3 +96,7 @@ All 36 graphs without communities got the warning. So did 99 of the 1,000 small 
 - **A square grid's conductance is up to 17% higher** than with `Smoothing`. Random maps are as before, or up to 3% better.
 
 **Tests.** `HalvingTest`, `GrainCeilingTest` and `RivalDraftsTest`, whose known bugs show the rings, the textbook's bound, the faint towns and the giant.
+
+## Details that the manual leaves out
+
+- Where the banks' order of rows shows communities, aggregates are built range by range, which is far cheaper.

@@ -83,3 +83,8 @@ Reporting only while they hold would have been simpler, but a bank with slow vot
 ## What is left
 
 - A hub on empty disks is believed only after 30 s, as any site whose terms begin again.
+
+## Details that the manual leaves out
+
+- When the standby takes over, a running round is published if any bank already serves it, and otherwise refused. The next round number is skipped, and reads stay stale until the next publication.
+- If the hub is lost and the only bank that knew how a round ended leaves, that stays unknown.

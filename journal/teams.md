@@ -149,3 +149,7 @@ round, from a scratch build. Wall milliseconds for one exchange:
 
 A sum over the tree took 33 ms. So a message of its own costs 1.1 ms and a megabyte 45, and a second hop pays up to about 20 kB, not 4. The limit is now 16 kB.
 The plan had priced an empty exchange at 66 ms for this team. A whole round on a million accounts took the hub 7.7 s, which is the price of its 71 exchanges and its sums.
+
+## Details that the manual leaves out
+
+- If the workers are many, or have far more cores than the voters, only they compute. Otherwise the hub's voters compute too, one on each machine, and at a bank its fastest follower does.

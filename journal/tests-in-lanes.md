@@ -62,3 +62,7 @@ What this costs in latency is not measured. The batch class at nice 19 had added
 | `WorkersTest` | A starved node seems down after 3 s, which uses up its site's only spare. | Cores of its own. The 3 s stay. |
 
 No deadline, seed or assertion changed. `GrowthTest` still takes a still disk for a compacted one, since no node tells of its checkpoints, but it [looks eight times](bugs/still-disk-is-not-compacted.md).
+
+## Details that the manual leaves out
+
+- `testing/costs.txt` gives each test class its cores, and its seconds, by which the longest go first. A new class needs no line there; `target/check/costs.txt` has the last run's.

@@ -84,3 +84,9 @@ Messages [later came to belong to the round](failure-in-its-site.md#the-gateway)
 One consortium authority would be a key that opens everything, and someone would have to hold it.
 Instead each node has the list of all sites' authorities, and the one that signed a certificate says
 which site is speaking. Keys for 1,000 nodes take 1.2 s (12 CPU-seconds).
+
+## Details that the manual leaves out
+
+- After a leader's crash, the count of a round's bytes may be a little too high.
+  It misses only handshakes and heartbeats whose two ends both crash.
+  The refused calls of a bank that is no member count too, at an estimate that stands as sent by the site that it calls. An applicant costs about 2 KB a second, and a site counts at most 16 KiB a second of such calls.

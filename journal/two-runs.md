@@ -85,3 +85,11 @@ process, 1.21 (com-dblp). A new ring got its own cluster on the second night in 
 Grids have 0.97 to 1.08 times the textbook's φ at k = 10 and 16, but 1.13 to 1.21 at k = 4, where we aimed at 1.15. The stand-in's ARI
 went from .984 to .996 and its φ from .175 to .180, with every ring. We did not time these changes by themselves. An ordinary night
 gains a few collectives and a sum for each account that refinement judges, and loses 32 passes over the search's tree.
+
+## Details that the manual leaves out
+
+- A sample can tip the method's close choices. So if [step 5](../docs/methods.md#how-multilevel-works) had cause for doubt on a graph of under 65,536 accounts, the hub makes four to eight runs, with other seeds, and with those choices tipped towards small, tight clusters, or towards money rather than counterparties.
+  It takes the run that is nearest to the lowest conductances and the highest grain of them all. `central` makes one.
+
+  If none of them finds k communities, the hub also makes the textbook and the regularized run on its sample, provided that their vectors fit in 16 MiB and the sample is sparse. That is up to about 8,700 accounts at k = 20.
+  It takes one of those if that is well within every bound of the Quality promise, and none of its own is. It never takes a textbook run that fuses the communities.

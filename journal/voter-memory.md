@@ -60,3 +60,7 @@ thread and charges what has arrived. A budget alone lets sixteen stalled senders
 
 A load of 30 million transfers into three voters took 19.8 and 25.5 s before, and 20.2 and 28.8 s after, in alternating runs. The voters'
 CPU time rose from 183 and 189 s to 200 and 202 s. The second build also had stricter checks of each row, which were not measured apart.
+
+## Details that the manual leaves out
+
+- During a bulk load a bank's voter takes up to a twelfth of its heap's size outside the heap. Pinned cases and notes lie outside it too, and may take 60 MB.
