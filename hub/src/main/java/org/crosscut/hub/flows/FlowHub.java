@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -40,6 +40,9 @@ public final class FlowHub implements AutoCloseable {
 
   private static final int FEWEST_PLACES = 200;
   private static final int MOST_PLACES = 1 << 15;
+
+  /** Decoded links are objects, which take several times the heap of their graph. */
+  private static final int BANKS_AT_ONCE = 3;
 
   private final Aside<FlowTable> work;
 
@@ -82,7 +85,8 @@ public final class FlowHub implements AutoCloseable {
       int[] searching = introduce();
       List<LinkGraph> graphs = receiveLinks(searching);
       int places = Math.clamp(graphs.getFirst().size() / LINKS_A_PLACE, FEWEST_PLACES, MOST_PLACES);
-      for (FlowList list : FlowList.SHARED) fill(list, graphs.get(list.ordinal()), places);
+      List<Trees> trees = Parallel.map(graphs.size(), list -> new Trees(graphs.get(list)));
+      for (FlowList list : FlowList.SHARED) fill(list, trees.get(list.ordinal()), places);
       sendPictures(searching);
       Succession.Rings past =
           Succession.ofFlows(
@@ -121,32 +125,33 @@ public final class FlowHub implements AutoCloseable {
       List<LinkGraph> graphs =
           Stream.generate(LinkGraph::new).limit(FlowList.SHARED.size()).toList();
       List<byte[]> uploads = Parcels.receive(courier, searching, FlowLinks.TOPIC);
-      for (int i = 0; i < searching.length; i++) {
-        List<FlowLinks> byList = FlowLinks.decode(uploads.get(i), searching[i]);
-        for (int list = 0, place = 0; list < graphs.size(); list++) {
-          graphs.get(list).add(searching[i], byList.get(list), place);
-          place += byList.get(list).links().size();
-        }
+      for (int from = 0; from < searching.length; from += BANKS_AT_ONCE) {
+        int first = from;
+        List<List<FlowLinks>> some =
+            Parallel.map(
+                Math.min(BANKS_AT_ONCE, searching.length - first),
+                i -> FlowLinks.decode(uploads.get(first + i), searching[first + i]));
+        Parallel.forEach(
+            graphs.size(),
+            list -> {
+              for (int i = 0; i < some.size(); i++) {
+                int place = some.get(i).stream().limit(list).mapToInt(l -> l.links().size()).sum();
+                graphs.get(list).add(searching[first + i], some.get(i).get(list), place);
+              }
+            });
       }
       return graphs;
     }
 
     /** Lists the best groups that no earlier list has. Loops and banks lift a group only so far. */
-    private void fill(FlowList list, LinkGraph graph, int places) {
+    private void fill(FlowList list, Trees trees, int places) {
       List<Group> best =
-          new Trees(graph)
-              .groups()
-              .filter(group -> group.qualifies() && !isListed(group))
-              .limit(4L * places)
-              .sorted(Comparator.comparingInt(group -> -group.points()))
-              .limit(places)
-              .toList();
+          trees.best(places, 4 * places, group -> group.qualifies() && !isListed(group));
       for (Group group : best) {
-
         group.accounts().forEach(account -> earlier.putIfAbsent(account, group));
-        listed.add(group);
-        flows.add(group.asFlow(list, banks));
       }
+      listed.addAll(best);
+      flows.addAll(Parallel.map(best.size(), place -> best.get(place).asFlow(list, banks)));
     }
 
     /** Whether one flow has most of its accounts. */
@@ -165,16 +170,17 @@ public final class FlowHub implements AutoCloseable {
       for (int rank = 1; rank <= listed.size(); rank++) {
         for (int bank : listed.get(rank - 1).banks().toArray()) ranks.get(bank).add(rank);
       }
-      for (int bank : searching) {
-        List<FlowPictures.Picture> pictures =
-            ranks
-                .get(bank)
-                .intStream()
-                .mapToObj(rank -> listed.get(rank - 1).pictureFor(bank, rank))
-                .toList();
-        int count = listed.size();
-        Parcels.send(courier, bank, FlowPictures.TOPIC, new FlowPictures(pictures, count).encode());
+      List<byte[]> messages =
+          Parallel.map(searching.length, i -> pictures(searching[i], ranks.get(searching[i])));
+      for (int i = 0; i < searching.length; i++) {
+        Parcels.send(courier, searching[i], FlowPictures.TOPIC, messages.get(i));
       }
+    }
+
+    private byte[] pictures(int bank, IntArrayList ranks) {
+      List<FlowPictures.Picture> pictures =
+          ranks.intStream().mapToObj(rank -> listed.get(rank - 1).pictureFor(bank, rank)).toList();
+      return new FlowPictures(pictures, listed.size()).encode();
     }
 
     /** By bank. One that takes no part knows no earlier flow. */

@@ -10,11 +10,15 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.protocol.flows.FlowLinks;
 import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.spectral.components.DisjointSets;
@@ -30,13 +34,15 @@ final class Trees {
   private static final int POINTS_A_GROUP = 16;
 
   private static final int NONE = -1;
+  private static final int GRAIN = 1 << 16;
+  private static final int GROUPS_AT_ONCE = 1 << 12;
 
   private final LinkGraph graph;
 
   private final int[] looks;
 
   /** By account, a link that it pays; and by link, the next with the same payer. */
-  private final Long2IntMap firstPaid = new Long2IntOpenHashMap();
+  private final Long2IntMap firstPaid;
 
   private final int[] nextPaid;
 
@@ -59,15 +65,23 @@ final class Trees {
     this.upward = new int[graph.size()];
     this.points = graph.weights.toIntArray();
     this.nextPaid = new int[graph.size()];
-    firstPaid.defaultReturnValue(NONE);
-    for (int link = 0; link < points.length; link++) {
-
-      nextPaid[link] = firstPaid.put(graph.payers.getLong(link), link);
-    }
+    this.firstPaid = new Long2IntOpenHashMap(graph.size());
     Arrays.fill(firstHalf, NONE);
     Arrays.fill(upward, NONE);
+    List<Runnable> tasks = List.of(this::grow, this::listByPayer);
+    Parallel.forEach(tasks.size(), task -> tasks.get(task).run());
+  }
+
+  private void grow() {
     span();
     prune(hang(), POINTS_A_GROUP);
+  }
+
+  private void listByPayer() {
+    firstPaid.defaultReturnValue(NONE);
+    for (int link = 0; link < nextPaid.length; link++) {
+      nextPaid[link] = firstPaid.put(graph.payers.getLong(link), link);
+    }
   }
 
   /** Joint j has the halves 2j, at its first link, and 2j + 1. */
@@ -81,18 +95,27 @@ final class Trees {
         j ->
             FlowLinks.strength(
                 graph.scores.getInt(j), points[linkAt(2 * j)], points[linkAt(2 * j + 1)]);
-    for (int joint :
+    int[] order =
         descending(
-            graph.scores.size(), strength, j -> looks[linkAt(2 * j)] + looks[linkAt(2 * j + 1)])) {
-      int first = linkAt(2 * joint);
-      int second = linkAt(2 * joint + 1);
-      if (!graph.isWhole(first)
-          || !graph.isWhole(second)
-          || trees.find(first) == trees.find(second)) continue;
+            graph.scores.size(), strength, j -> looks[linkAt(2 * j)] + looks[linkAt(2 * j + 1)]);
+    // Looked up beforehand, since the unions must wait for each miss of the cache in turn.
+    int[] ends = new int[2 * order.length];
+    Parallel.forRange(
+        ends.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) ends[i] = linkAt(2 * order[i / 2] + i % 2);
+          for (int i = from; i < to; i++) ends[i] = graph.isWhole(ends[i]) ? ends[i] : NONE;
+        });
+    for (int i = 0; i < order.length; i++) {
+      int first = ends[2 * i];
+      int second = ends[2 * i + 1];
+      if (first == NONE || second == NONE || trees.find(first) == trees.find(second)) continue;
       trees.union(first, second);
-      for (int half = 2 * joint; half < 2 * joint + 2; half++) {
-        nextHalf[half] = firstHalf[linkAt(half)];
-        firstHalf[linkAt(half)] = half;
+      for (int side = 0; side < 2; side++) {
+        int half = 2 * order[i] + side;
+        nextHalf[half] = firstHalf[ends[2 * i + side]];
+        firstHalf[ends[2 * i + side]] = half;
       }
     }
   }
@@ -136,11 +159,35 @@ final class Trees {
     }
   }
 
-  /** The groups, by descending sum of their links and joints. Each is made when it is asked for. */
-  Stream<Group> groups() {
+  /**
+   * The best groups by their points, among the first that are wanted by descending sum of their
+   * links and joints. Several threads ask.
+   */
+  List<Group> best(int most, int among, Predicate<Group> isWanted) {
+    // Groups are many small objects, so the best are made a second time.
+    record Scored(int root, int points) {}
     int[] roots = Indices.where(graph.size(), link -> upward[link] == NONE && graph.isWhole(link));
-    return Arrays.stream(descending(roots.length, i -> points[roots[i]], i -> looks[roots[i]]))
-        .mapToObj(i -> groupAt(roots[i]));
+    int[] order = descending(roots.length, i -> points[roots[i]], i -> looks[roots[i]]);
+    List<Scored> found = new ArrayList<>();
+    for (int from = 0; from < order.length && found.size() < among; from += GROUPS_AT_ONCE) {
+      int first = from;
+      Parallel.map(
+              Math.min(GROUPS_AT_ONCE, order.length - first),
+              i -> {
+                int root = roots[order[first + i]];
+                return Optional.of(groupAt(root))
+                    .filter(isWanted)
+                    .map(group -> new Scored(root, group.points()));
+              })
+          .forEach(scored -> scored.ifPresent(found::add));
+    }
+    List<Scored> best =
+        found.stream()
+            .limit(among)
+            .sorted(Comparator.comparingInt(scored -> -scored.points))
+            .limit(most)
+            .toList();
+    return Parallel.map(best.size(), place -> groupAt(best.get(place).root));
   }
 
   private Group groupAt(int root) {
@@ -183,9 +230,17 @@ final class Trees {
 
   private static int[] descending(int count, IntUnaryOperator key, IntUnaryOperator tie) {
     long[] keys = new long[count];
-    Arrays.setAll(keys, i -> ((long) -key.applyAsInt(i) << Integer.SIZE) + tie.applyAsInt(i));
-    int[] order = IntStream.range(0, count).toArray();
-    LongArrays.radixSortIndirect(order, keys, true);
-    return order;
+    long[] order = new long[count];
+    Parallel.forRange(
+        count,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            keys[i] = ((long) -key.applyAsInt(i) << Integer.SIZE) + tie.applyAsInt(i);
+            order[i] = i;
+          }
+        });
+    LongArrays.radixSort(keys, order);
+    return Arrays.stream(order).mapToInt(i -> (int) i).toArray();
   }
 }
