@@ -49,3 +49,9 @@ replicated state with the last step in its own trail, so the trail is its own bo
 
 The hub must hold no account id, and error details quote the request (`got ...`). So it records
 numbers, token names and its own reasons, and never a path or a detail of a 400.
+
+## Details that the manual leaves out
+
+- **Paging.** A read of the log that shows only such reads is not recorded, so paging ends.
+- **Numbers** begin at one that is taken from the clock. An empty disk, a restore, a copied folder, an overrule or a loss of data leaves a large gap, and damaged lines leave one too. A snapshot that is rolled back in place gives numbers again, until its site is overruled or reports lost data. An `after` that the voter has given to no reader gets 409, which shows such a rollback to the first collector that returns.
+- **Files.** After a failed sync, a file may begin with the last lines of the one before.

@@ -66,3 +66,21 @@ Each gave a wrong graph with exit code 0, and is now a refusal that names its de
 
 The rule for statuses first took any value's last word, and so refused a small batch with the memos `Rent paid` and `Order cancelled`. A value of several words must now name a payment, as `Umsatz vorgemerkt` does.
 And `consume` kept its verdict on a booked record for the declined ones after it, since words for unpaid were not among the clues by which it remembers verdicts.
+
+## Banks in doubt
+
+These rows are refused, also under `--outsiders`:
+
+| The row has | Declare |
+|---|---|
+| A name that only resembles a member's, such as `SOUTH` | `--bank-names SOUTH=south`, or `SOUTH=outsider` |
+| A BIC that shares a member's first eight characters, as its branches do, but cooperative banks too | `--bank-names RLNWATWWGTD=outsider` or `=north`. `'RLNWATWW*=north'` covers all that are not declared. |
+| A name that is declared as a bank that never was a member | The member, or `outsider` |
+| An empty cell, `NULL` or the like, and no valid IBAN | `--bank-names NULL=north` or `NULL=outsider`, or `--skip incomplete` |
+| No column for its bank, and an IBAN of another bank code than the file's own accounts | `--iban-banks`, or `--columns to_bank=` if all are its own |
+| Under `--iban-banks`, no column and a masked or mistyped IBAN, or a plain number unlike its own accounts | `--bank-names =north` or `=outsider` |
+
+## Details that the manual leaves out
+
+- **Which bank is which.** A declared bank code outweighs an undeclared branch's BIC, and one that a whole group uses.
+- **Placeholders.** An account of six or more zeros is refused as a placeholder, unless the file also has one of its width below 1,000.

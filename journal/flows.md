@@ -146,3 +146,8 @@ That is 180 ns a pair, or 120 CPU seconds at full size. I expected most from the
 Decoding the sums and two scattered reads for each would be about 35 ns, so the search is at five times its floor. The profile is flat, and merging the runs is its largest part.
 
 The table of labels cost that bank 2.6 CPU seconds in a first round, and was left alone. [The divided bank](divided-bank.md) moves the search to the leader, from the round's start.
+
+## Details that the manual leaves out
+
+- **Watches.** Like payments that add up to over three times the amount count as its split, and come last, only if the account has other such amounts that explain the rest. Otherwise, or with over 16 on one day, they are a payday, and not shown.
+- **A watched flow's limits.** A like amount is within three times, whole or split evenly. The flow has at most 24 further payments for each of the account's, 16 at one account, and 256 accounts in all. Another bank tells of one for every 50 of its accounts, for each asking bank, and questions that a bank passes on get what its own leave.

@@ -43,3 +43,16 @@ JSON with ids in one partition ran at 61,000 records a second at first, with bro
 the last gave 80,000, and the consumer's CPU time fell from 26 to 24 s. The machine's load differed between the two runs, and the second had warm voters and TLS to the broker, so that gain is not cleanly its own.
 
 Kafka's client is 12 MB. It lies in `lib/kafka`, which only `consume` has on its class path. The broker is a dependency of a profile, since Maven would download it even when it skips the tests.
+
+## Details that the manual leaves out
+
+- **A stalled consumer.** If another member of its group leaves a partition unsaved for 10 s, it reads that one too.
+- **A partition's history.** `consume` knows a partition's history by its last saved record, which it reads again before it saves more. Where that is deleted, it goes by the leader epoch.
+  A position that 0.5 saved gets both at the first start after the upgrade. It cannot see what compaction removed before it was read.
+- **A topic that was read before its brokers gave ids.** If the group's offsets are not the bank's, `consume` stops. `--same-topic ID` goes on at the bank's offsets, and `--new-topic ID` at the start.
+- **Further stops.** `consume` stops at changes with no key or sequence, and at a header that is not the one in use, which `--header` settles. It stops at an undeclared nested field that may be the payment's id, status, currency, date or side; one that is plainly another's, such as `merchant.currency`, only gets a note. After `--accept-loss` it stops again if more records are lost than it named.
+- **After a restore.** A record that is among the dead letters stays there, since you may have resent it.
+  For the same reason, a payment with no id stays one with a non-member if that bank joined later.
+
+  The offsets of the group, and of a second one named `GROUP.ID` after the bank's keys, show how far and by which profile the feed had read. So keep the dead letters, and both groups, for as long as your backups.
+  Under new keys, a bank finds them only if its backup is younger than its first `consume`.

@@ -105,3 +105,16 @@ become internal, silently. A bank column may now be absent only if no unused col
 Of 64 rewritten forms of one sample, 38 read the same, 13 were refused with their cause, and 12 changed
 values on purpose. The last was an id in decomposed Unicode, which stays a different id because banks
 compare bytes. One of the 12 showed that NUL padding stayed in ids; it is now dropped.
+
+## Details that the manual leaves out
+
+- **A feed beside a load.** If a feed saves one of a file's ids with other content during its load, `ingest` saves all other rows, names that one and fails.
+- **A file whose rows were corrected since** is refused. But if a bank lacks some of it, that is added and the corrections stay.
+- **Rows with no ids.** A load that is run again keeps its first choice about equal rows.
+- **Files that cannot be checked.** Rows that may be among some loaded in another way need `--changeover`, `--disjoint-from` or `--as-new`. Rows need `--as-new` or `--resume` if they are from before the horizon, or are undated and the bank has forgotten any id. So do rows that equal saved ones, if their `--load-id` was used for another file, or they are dated and another load had one.
+- **A folder of parts.** Parts that Databricks has not committed are passed over. A copy of a part, such as `._COPYING_`, is refused.
+- **Damaged files.** A damaged or truncated file is refused wherever that shows. It does not show in plain text that ends at a line's end, or in a value like all those above it, or in a CSV part with no bytes, unless Hadoop's `.crc` file is beside the part.
+  In Parquet without page checksums, which the load points out, a flipped bit shows only if a column no longer has the range that the footer gives. End the last line, or a last value that is shorter than the others is refused.
+- **ISO 20022.** A payment may be returned in parts, or reversed and booked again. For this a bank keeps up to five [ids](../docs/ingest.md#rows-that-cannot-be-checked) for a transaction.
+  An account that is headed by a domestic number goes by the IBAN that the input's entries give it, if that holds the number. Any other IBAN may be virtual, so the account keeps its number, with a note.
+- **Refused statements.** A message whose content contradicts a count, sum or balance must be fetched again, though under `--skip incomplete` an entry's transactions need not make its amount. A return that does not show which party is the other, or a reversal that may be of a return, must be loaded in one folder with the statement of the entry that it undoes. A second booking of a reference with no undoing between, or entries with no references that partly equal another statement's, need `--resume` if they are the same, or `--as-new`.

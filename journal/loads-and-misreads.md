@@ -119,3 +119,14 @@ was rejected, as it would add accounts that no later file can name.
 **Two currencies** now refuse a round as well, by the path that a restored bank uses. **The spreadsheet literal** is
 gone: a scanner, or a spreadsheet that warns of formulas, cannot tell `="007"` from a harmful one. Each id there has an apostrophe, which
 stays visible. A workbook with text cells would show ids exactly, but would replace a documented file and ends at a million rows. No spreadsheet program was run on these files.
+
+## Details that the manual leaves out
+
+- **The summary of a load** adds up, in rows and in money:
+
+  ```text
+  north.csv: its rows are 12 worth 1080: 10 worth 1000 taken, and 2 worth 80 skipped.
+  The rows taken are 10 worth 1000: 5 worth 600 new, 3 worth 250 saved before, 2 worth 150 mirrors.
+  ```
+
+  A correction counts with its own amount, and an unclear skipped amount as 0. Rows that `their bank only counted` were in a batch whose money cannot be split.

@@ -34,3 +34,7 @@ Keeping each button in its place is not enough: a new note pushes the page down,
 The watchlist's buttons had shared one key for the focus, so after a removal it fell on another account's Remove.
 
 **Tests.** `DeskTest`; `AnalystsTest`, whose random tabs go on while the level rises; `ColleaguesTest`, with two browsers; `ProgramsTest`.
+
+## Details that the manual leaves out
+
+- **One's own notes.** Under an outdated `If-Match`, `pin`, `unpin` and `restore` pass their own token's notes on another matter, unless they send `Prefer: handling=strict`, as the console does. A `pin` over somebody's pin with another note gets 409 under an outdated tag too. `If-Match: *` always holds.

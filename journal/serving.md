@@ -87,3 +87,7 @@ while a majority has answered it within the shortest election timeout. The hub h
 followers at all; it does so now, while the commit is on its way to the banks.
 
 The checker's 10 s are gone: a read that is sent after a round was seen published must name that round or be marked.
+
+## Details that the manual leaves out
+
+- **404s.** One for `latest` has the header `Crosscut-Stale` if other sites may have a clustering. A voter that is behind never gives 404 for a case.

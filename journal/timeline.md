@@ -56,3 +56,7 @@ so it is too high where many transfers share a pair. Bytes that were uploaded tw
 - **A mark is never held up for over 10 s.** A stopped node's engine works on, so its stage seemed to end 7 s late. Both now use the host's monotonic clock.
 - **A voter's own page is better than none.** Below level 4 voters copy no pages, so an idle one's passed for the hub's: no stages, and 96% without work.
   Such a hub is now known from heartbeats, like its banks.
+
+## Details that the manual leaves out
+
+- **Reading one.** It shows when half, 90% and the last of the machines had finished each stage. Stages that overlap count the same CPU seconds. The shares of disk and of other programs, which include nodes on the same host, need Linux. The limit's least work is an estimate, and a bank that never fills its link, or uploads twice, makes it too high. A bank's figures take under 1 kB. A killed node's last two seconds are missing.
