@@ -195,7 +195,11 @@ public final class PairsBuilder implements AutoCloseable {
       }
     }
     Team team = tiles.team();
-    if (team.size() > 1) route(team);
+    for (int first = 0; team.size() > 1 && first < tiles.count(); first += team.size()) {
+      for (int span = 0; span < spans; span++) {
+        route(team, first, span);
+      }
+    }
     Pool<LaneSorter> sorters = new Pool<>(LaneSorter::new);
     Pairs pairs =
         Pairs.write(
@@ -210,20 +214,20 @@ public final class PairsBuilder implements AutoCloseable {
     return pairs;
   }
 
-  /** Sends each lane to its tile's rank. */
-  private void route(Team team) {
-    long[] page = new long[Pages.LONGS];
-    for (int lane = 0; lane < lanes.length; lane++) {
-      if (tiles.isMine(lane / spans)) continue;
-      java.nio.LongBuffer all = java.nio.LongBuffer.allocate(lanes[lane].size());
-      lanes[lane].drain(page, (some, size) -> all.put(some, 0, size));
-      team.send(tiles.rankOf(lane / spans), org.crosscut.base.codec.Packed.of(all.array()));
-    }
-    for (int lane = 0; lane < lanes.length; lane++) {
-      for (int rank = 0; tiles.isMine(lane / spans) && rank < team.size(); rank++) {
-        if (rank == team.rank()) continue;
-        long[] entries = org.crosscut.base.codec.Packed.longs(team.receive(rank));
-        if (entries.length > 0) lanes[lane].add(entries, 0, entries.length);
+  /** Sends one lane of each rank's next tile to that rank. */
+  private void route(Team team, int firstTile, int span) {
+    long[][] toEachRank = new long[team.size()][0];
+    Parallel.forEach(
+        Math.min(team.size(), tiles.count() - firstTile),
+        rank -> {
+          if (rank != team.rank()) {
+            // A rank that is run again must send the same bytes, whichever thread added what.
+            toEachRank[rank] = new LaneSorter().sorted(lanes[(firstTile + rank) * spans + span]);
+          }
+        });
+    for (long[] entries : Collectives.exchange(team, toEachRank)) {
+      if (entries.length > 0) {
+        lanes[(firstTile + team.rank()) * spans + span].add(entries, 0, entries.length);
       }
     }
   }

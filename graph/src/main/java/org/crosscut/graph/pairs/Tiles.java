@@ -40,22 +40,6 @@ public final class Tiles {
   private static final int INDEX_BITS = 14;
   private static final int SHARED_BYTES_A_STEP = 1 << 25;
 
-  /** Prototype: where each rank's range ends, as a part of the accounts. */
-  private static final double[] RANGE_ENDS =
-      Arrays.stream(System.getProperty("ranges", "1").split(","))
-          .mapToDouble(Double::parseDouble)
-          .toArray();
-
-  /** Prototype: by calling class, whether its arrays go as a halo, or not at all. */
-  private static final List<String> HALOS = List.of(System.getProperty("halos", "").split(","));
-
-  private static final List<String> UNSENT = List.of(System.getProperty("unsent", "").split(","));
-
-  /** By rank, the vertices that it needs from here, and those that are needed from it. */
-  public int[][] wanted = {};
-
-  public int[][] wanting = {};
-
   private final Team team;
   private final int own;
   private final int[] starts;
@@ -177,17 +161,8 @@ public final class Tiles {
     return tile;
   }
 
-  /** Prototype: by tile of the share, how far along the bank its block lies. */
-  public double[] along = {};
-
   public int rankOf(int tile) {
-    boolean isOwn = from(tile) < own;
-    double middle = (from(tile) + (double) to(tile)) / 2;
-    double along = isOwn ? middle / own : (middle - own) / (vertices() - own);
-    if (this.along.length > 0) along = this.along[tile];
-    int rank = 0;
-    while (rank + 1 < team.size() && along >= RANGE_ENDS[rank]) rank++;
-    return rank;
+    return tile % team.size();
   }
 
   public boolean isMine(int tile) {
@@ -285,93 +260,20 @@ public final class Tiles {
     if (team.size() == 1) {
       return;
     }
-    String site = site();
-    if (UNSENT.contains(site)) return;
-    int limit = array.byteSize() < vertices() * bytesAVertex ? own : vertices();
-    if (wanted.length > 0 && HALOS.contains(site)) {
-      shareHalo(array, (int) bytesAVertex, 0, limit);
-      return;
-    }
-    if (wanted.length > 0 && HALOS.contains("ghosts@" + site) && limit > own) {
-      shareHalo(array, (int) bytesAVertex, own, limit);
-      limit = own;
-    }
+    int tiles = array.byteSize() < vertices() * bytesAVertex ? tileOf(own) : count();
     IntFunction<MemorySegment> part =
         tile -> array.asSlice(from(tile) * bytesAVertex, (to(tile) - from(tile)) * bytesAVertex);
-    for (int tile = 0; tile < count() && from(tile) < limit; tile++) {
-      if (!isMine(tile)) continue;
-      byte[] bytes = part.apply(tile).toArray(ValueLayout.JAVA_BYTE);
-      for (int rank = 0; rank < team.size(); rank++) {
-        if (rank != team.rank()) team.send(rank, bytes);
+    for (int first = 0, end = 0; first < tiles; first = end) {
+      while (end < tiles && (from(end) - from(first)) * bytesAVertex < SHARED_BYTES_A_STEP) {
+        end++;
+      }
+      List<byte[]> parts =
+          gather(first, end, tile -> part.apply(tile).toArray(ValueLayout.JAVA_BYTE));
+      for (int tile = first; tile < end; tile++) {
+        if (!isMine(tile)) {
+          part.apply(tile).copyFrom(MemorySegment.ofArray(parts.get(tile - first)));
+        }
       }
     }
-    for (int tile = 0; tile < count() && from(tile) < limit; tile++) {
-      if (!isMine(tile)) {
-        part.apply(tile).copyFrom(MemorySegment.ofArray(team.receive(rankOf(tile))));
-      }
-    }
-  }
-
-  private void shareHalo(MemorySegment array, int width, int first, int limit) {
-    for (int rank = 0; rank < team.size(); rank++) {
-      int[] list = Arrays.copyOfRange(wanted[rank], below(wanted[rank], first), wanted[rank].length);
-      for (byte[] piece :
-          Parallel.mapRanges(
-              below(list, limit),
-              1 << 18,
-              (from, to) -> {
-                byte[] bytes = new byte[(to - from) * width];
-                move(array, MemorySegment.ofArray(bytes), list, from, to, width, true);
-                return bytes;
-              })) team.send(rank, piece);
-    }
-    for (int rank = 0; rank < team.size(); rank++) {
-      int[] list = Arrays.copyOfRange(wanting[rank], below(wanting[rank], first), wanting[rank].length);
-      byte[][] pieces = new byte[Math.ceilDiv(below(list, limit), 1 << 18)][];
-      for (int i = 0; i < pieces.length; i++) pieces[i] = team.receive(rank);
-      Parallel.forRange(
-          below(list, limit),
-          1 << 18,
-          (from, to) ->
-              move(array, MemorySegment.ofArray(pieces[from >> 18]), list, from, to, width, false));
-    }
-  }
-
-  private static int below(int[] list, int limit) {
-    int found = Arrays.binarySearch(list, limit);
-    return found < 0 ? ~found : found;
-  }
-
-  private static void move(
-      MemorySegment array, MemorySegment piece, int[] list, int from, int to, int width, boolean out) {
-    Object base = array.heapBase().orElseThrow();
-    java.nio.ByteBuffer buffer = piece.asByteBuffer().order(java.nio.ByteOrder.LITTLE_ENDIAN);
-    if (base instanceof byte[] all && width == 1) {
-      if (out) for (int i = from; i < to; i++) buffer.put(i - from, all[list[i]]);
-      else for (int i = from; i < to; i++) all[list[i]] = buffer.get(i - from);
-    } else if (base instanceof char[] all && width == 2) {
-      if (out) for (int i = from; i < to; i++) buffer.putChar(2 * (i - from), all[list[i]]);
-      else for (int i = from; i < to; i++) all[list[i]] = buffer.getChar(2 * (i - from));
-    } else if (base instanceof int[] all && width == 4) {
-      if (out) for (int i = from; i < to; i++) buffer.putInt(4 * (i - from), all[list[i]]);
-      else for (int i = from; i < to; i++) all[list[i]] = buffer.getInt(4 * (i - from));
-    } else {
-      for (int i = from; i < to; i++) {
-        long at = (long) list[i] * width;
-        if (out) MemorySegment.copy(array, at, piece, (long) (i - from) * width, width);
-        else MemorySegment.copy(piece, (long) (i - from) * width, array, at, width);
-      }
-    }
-  }
-
-  /** The sampler's class and line that has called. */
-  public static String site() {
-    return StackWalker.getInstance()
-        .walk(frames ->
-            frames
-                .filter(frame -> frame.getClassName().contains(".spectral."))
-                .findFirst()
-                .map(frame -> frame.getFileName().replace(".java", "") + ":" + frame.getLineNumber())
-                .orElse("other"));
   }
 }

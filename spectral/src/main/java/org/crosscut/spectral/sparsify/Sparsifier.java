@@ -67,12 +67,7 @@ public final class Sparsifier {
     progress.stage("resistances");
     Degrees degrees = Degrees.of(share);
     char[] local = LocalResistances.of(share, degrees);
-    progress.stage("slow");
-    int districts = Integer.getInteger("districts", 0);
-    SlowResistances slow =
-        districts == 0
-            ? SlowResistances.estimate(share, degrees, local, seed)
-            : org.crosscut.spectral.sparsify.slow.Districts.estimate(share, local, districts, seed);
+    SlowResistances slow = SlowResistances.estimate(share, degrees, local, seed);
     progress.stage("sample");
     CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
     this.share = share;
@@ -87,9 +82,8 @@ public final class Sparsifier {
 
   private Sample drawUntilPassed(long seed, Progress progress, Previews previews) {
     Previews shown = remoteness.isLargeAndPlain() ? previews : Previews.IGNORED;
-    progress.stage("draw");
     try (Draw draw = new Draw(share, ends, seed)) {
-      long boundedEdges = draw.begin(files -> { progress.stage("fit"); shown.drawn(files); });
+      long boundedEdges = draw.begin(shown::drawn);
       draw.bridge();
       Pairs kept = draw.fit();
       try {

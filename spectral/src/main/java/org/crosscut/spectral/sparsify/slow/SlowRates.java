@@ -65,10 +65,6 @@ public final class SlowRates {
 
   private void raiseBetweenAccounts(int size, int[] near, int[] far, float[] rate) {
     flagRemote(size, near, far, rate);
-    if (nodes == null) {
-      raiseByDistricts(Columns.listInPlace(size, places), near, far, rate);
-      return;
-    }
     int count = Columns.listInPlace(size, places);
     Columns.lookUp(count, near, places, one);
     Columns.lookUp(count, far, places, other);
@@ -78,27 +74,6 @@ public final class SlowRates {
     modes.touch(count, one);
     modes.variances(count, one, other, variance, parts);
     raiseListed(count, rate);
-  }
-
-  Districts.District district;
-  SlowRates inner;
-
-  private void raiseByDistricts(int count, int[] near, int[] far, float[] rate) {
-    int from = district == null ? 0 : district.from(), to = district == null ? 0 : district.to();
-    int within = 0;
-    for (int i = 0; i < count; i++) {
-      int at = places[i];
-      if ((near[at] - from | far[at] - from | to - 1 - near[at] | to - 1 - far[at]) < 0) {
-        rate[at] = factor * (Magnitudes.value(toBulk[near[at]]) + Magnitudes.value(toBulk[far[at]]));
-      } else {
-        one[within] = near[at] - district.offset();
-        other[within] = far[at] - district.offset();
-        variance[within] = Math.max(rate[at], factor * (Magnitudes.value(district.torn()[one[within]]) + Magnitudes.value(district.torn()[other[within]])));
-        places[within++] = at;
-      }
-    }
-    if (within > 0) inner.raiseBetweenAccounts(within, one, other, variance);
-    for (int i = 0; i < within; i++) rate[places[i]] = variance[i];
   }
 
   private void raiseToHidden(int count, float[] rate) {

@@ -29,21 +29,6 @@ public final class SlowResistances {
   /** By node, the brief of the most that a set with it can add to its modes' resistance. */
   private final char[] ofCuts;
 
-  private Districts districts;
-
-  SlowResistances(Districts districts, char[] local, long seed) {
-    this.districts = districts;
-    this.nodes = null;
-    this.modes = null;
-    this.rows = null;
-    this.cuts = null;
-    this.ofCuts = null;
-    this.components = -1;
-    this.seed = seed;
-    this.local = local;
-    this.toBulk = districts.toBulk;
-  }
-
   private SlowResistances(
       Quotient quotient, Search search, RowSums rows, int accounts, char[] local, long seed) {
     Hierarchy hierarchy = search.boruvka.hierarchy();
@@ -156,12 +141,11 @@ public final class SlowResistances {
 
   /** About how many other own accounts this one has a pair or a ghost's link with. */
   public int neighbours(int account) {
-    if (districts != null) return (int) Magnitudes.value(districts.neighbours[account]);
     return (int) nodes.pairs(account, rows);
   }
 
   public WeakSets weakSets() {
-    return districts != null ? districts.weakSets : cuts.weakSets();
+    return cuts.weakSets();
   }
 
   /**
@@ -169,15 +153,6 @@ public final class SlowResistances {
    * once, and rewound.
    */
   public SlowRates rates(Tile tile, float factor) {
-    if (districts != null) {
-      SlowRates outer = new SlowRates(null, null, null, toBulk, null, factor, new StandIns(tile, local, seed));
-      outer.district = districts.mine[districts.of(tile.index())];
-      if (outer.district != null) {
-        SlowResistances its = outer.district.slow();
-        outer.inner = new SlowRates(its.nodes, its.modes, its.cuts, its.toBulk, its.ofCuts, factor, null);
-      }
-      return outer;
-    }
     return new SlowRates(
         nodes, modes, cuts, toBulk, ofCuts, factor, new StandIns(tile, local, seed));
   }

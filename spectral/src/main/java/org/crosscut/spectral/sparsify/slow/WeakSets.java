@@ -44,23 +44,6 @@ public final class WeakSets {
     this.ofFirstSet = above;
   }
 
-  private it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap ofAccount;
-
-  /** Joins districts' sets, each a district, parent and cut; members are account, district and set. */
-  WeakSets(int districts, double[] sets, int[] members) {
-    this.nodes = null;
-    this.firstSet = this.ofFirstSet = null;
-    int[] before = new int[districts];
-    for (int i = 0; i < sets.length; i += 3) {
-      int d = (int) sets[i];
-      if (i == 0 || sets[i - 3] != d) before[d] = count() - 1;
-      parents.add(sets[i + 1] == 0 ? 0 : before[d] + (int) sets[i + 1]);
-      cuts.add(sets[i + 2]);
-    }
-    ofAccount = new it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap();
-    for (int i = 0; i < members.length; i += 3) ofAccount.put(members[i], before[members[i + 1]] + members[i + 2]);
-  }
-
   /** One more than the last set's number. */
   public int count() {
     return parents.size();
@@ -68,7 +51,6 @@ public final class WeakSets {
 
   /** The smallest set that holds an own account. */
   public int of(int account) {
-    if (ofAccount != null) return ofAccount.get(account);
     return ofFirstSet[firstSet[nodes.of(account)]];
   }
 
