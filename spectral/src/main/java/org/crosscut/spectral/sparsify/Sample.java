@@ -10,7 +10,7 @@ import org.crosscut.graph.pairs.Pairs;
  * @param error the largest relative change of the quadratic form that measurement found
  * @param boundedEdges the boundary pairs, kept or not, that were sampled on the strength of a
  *     peer's resistance class. The measurement takes that class on trust.
- * @param repairs how many samples were measured and rejected before this one
+ * @param repairs how often it was mended or drawn again
  * @param redrawn whether it is another than the one that {@link Previews} were shown and patched
  */
 public record Sample(Pairs kept, double error, long boundedEdges, int repairs, boolean redrawn)
