@@ -35,6 +35,13 @@ class MergedErrorTest {
         0.5, new SharedAccounts(Kind.SCATTERED, 3818, 2, 22, 23, 85185.5, 24, 21198, 1), 1);
   }
 
+  /** The share is too large to be searched everywhere by default, and no star shows its faults. */
+  @Test
+  void faultsThatAreSpreadOverNeighbourhoodsOfShopsAreFound() throws IOException {
+    assertWithin(
+        0.5, new SharedAccounts(Kind.SHOPS, 40_000, 2, 40, 18, 100837.9, 30, 10599, 0.5), 1);
+  }
+
   /** The system property {@code crosscut.audits} adds more. */
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("crosscut.audits", 3 * Kind.values().length));

@@ -95,7 +95,8 @@ public final class Sparsifier {
                   new Comparison(share, kept, ends.bound()::ground),
                   limit(redraws),
                   remoteness,
-                  Hashing.mix(seed, -1, redraws));
+                  Hashing.mix(seed, -1, redraws),
+                  redraws > 0);
           kept = measurement.kept();
           mends += measurement.mends();
           if (measurement.passed()) {

@@ -36,14 +36,13 @@ public final class Measurement {
 
   /** Of a sample as it is. All ranks get the same. Collective. */
   Measurement(Comparison comparison, double limit, Remoteness remoteness, long seed) {
-    this(comparison, limit, remoteness, seed, 0);
+    this(new Searches(comparison, limit, remoteness, seed, false), limit, 0);
   }
 
-  private Measurement(
-      Comparison comparison, double limit, Remoteness remoteness, long seed, int mostMends) {
-    this.vertices = comparison.tiles().vertices();
+  private Measurement(Searches searches, double limit, int mostMends) {
+    this.vertices = searches.kept().vertices();
     this.limit = limit;
-    this.found = new Searches(comparison, limit, remoteness, seed);
+    this.found = searches;
     while (true) {
       Searches.Gathered gathered = found.nearStars();
       if (mends < mostMends && mend()) continue;
@@ -55,10 +54,14 @@ public final class Measurement {
   /**
    * Mends the local faults that it finds. The result is that of all searches on the {@linkplain
    * #kept mended sample}, which takes the other's place. Collective.
+   *
+   * @param isRedrawn such a sample is searched everywhere, since the fault of the last was not
+   *     local
    */
   public static Measurement mending(
-      Comparison comparison, double limit, Remoteness remoteness, long seed) {
-    return new Measurement(comparison, limit, remoteness, seed, MOST_MENDS);
+      Comparison comparison, double limit, Remoteness remoteness, long seed, boolean isRedrawn) {
+    return new Measurement(
+        new Searches(comparison, limit, remoteness, seed, isRedrawn), limit, MOST_MENDS);
   }
 
   private boolean mend() {

@@ -31,6 +31,14 @@ final class Searches {
   /** Where the typical row errs by more, in limits, many rows together may pass the limit. */
   private static final double NOISY_ERROR = 0.24;
 
+  /**
+   * A probe finds up to about 1.45 times the largest star. If it finds more, and comes near the
+   * limit, then stars do not show where this sample errs.
+   */
+  private static final double MOST_BEYOND_STARS = 1.6;
+
+  private static final double NEAR_THE_LIMIT = 0.8;
+
   /** A wide search's fault is local if a probe finds this much of it. */
   private static final double PROBED_PART = 0.97;
 
@@ -45,6 +53,7 @@ final class Searches {
   private Comparison comparison;
   private long seed;
   private double typical;
+  private boolean trustsStars;
 
   /** The vertices of each region of small communities. No mend changes the choice. */
   private @Nullable List<int[]> remote;
@@ -56,8 +65,14 @@ final class Searches {
   /** What the passes of the first search have gathered for the others. */
   record Gathered(KeptCuts cuts, List<int[]> remote, Region firstRemote) {}
 
-  /** Collective. */
-  Searches(Comparison comparison, double limit, Remoteness remoteness, long seed) {
+  /**
+   * Collective.
+   *
+   * @param isRedrawn whether an earlier sample of the share had a fault that no mend removed
+   */
+  Searches(
+      Comparison comparison, double limit, Remoteness remoteness, long seed, boolean isRedrawn) {
+    this.trustsStars = remoteness.isLargeAndPlain() && !isRedrawn;
     this.comparison = comparison;
     this.limit = (float) limit;
     this.remoteness = remoteness;
@@ -103,6 +118,10 @@ final class Searches {
         new Region(comparison, remote.isEmpty() ? Scan.NOTHING : remote.getFirst());
     comparison.pass(bySide.getFirst(), bySide.getLast(), firstRemote);
     probe(bySide, ripples);
+    double explained = Math.max(NEAR_THE_LIMIT * limit, MOST_BEYOND_STARS * stars.largest());
+    trustsStars &=
+        typical <= NOISY_ERROR * limit
+            && findings.stream().allMatch(finding -> finding.error() <= explained);
     return new Gathered(cuts, remote, firstRemote);
   }
 
@@ -117,7 +136,7 @@ final class Searches {
 
   /** The searches for faults that no star shows. Collective. */
   void beyondStars(Gathered gathered) {
-    if (!(typical <= NOISY_ERROR * limit && remoteness.isLargeAndPlain())) {
+    if (!trustsStars) {
       searchEverywhere();
     }
     KeptCuts cuts = gathered.cuts;

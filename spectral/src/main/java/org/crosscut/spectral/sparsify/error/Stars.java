@@ -80,6 +80,12 @@ final class Stars {
     return steps;
   }
 
+  /** The largest error of a star, to either side. */
+  float largest() {
+    long largest = Arrays.stream(worstByTile).flatMapToLong(Arrays::stream).reduce(0, Math::max);
+    return Float.intBitsToFloat((int) (largest >>> Integer.SIZE));
+  }
+
   /** By side, the vertices with the largest errors. */
   int[][] suspects() {
     int[][] suspects = new int[Comparison.SIDES][];

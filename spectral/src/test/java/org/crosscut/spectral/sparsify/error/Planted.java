@@ -66,7 +66,7 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
   }
 
   Measurement mend(Comparison comparison) {
-    return Measurement.mending(comparison, LIMIT, remoteness(comparison), 2);
+    return Measurement.mending(comparison, LIMIT, remoteness(comparison), 2, false);
   }
 
   private Remoteness remoteness(Comparison comparison) {
