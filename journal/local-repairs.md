@@ -62,6 +62,44 @@ The wide search, the weak cuts and the small communities come only after that, f
 **A probe could overstate.** Small shares now get ripples too, and a star of 300 equal payments was refused: its probe reported 2.3. A probe that has converged steps along rounding noise, and its carried products then say anything.
 From noise it had never converged in time. The error is now worked out anew from the vector. If the two differ, the probe is repeated, and the worst true vector of all its steps counts.
 
+## A fault that no star shows
+
+One of ten large audits erred by **1.15 ε**, and by 1.14 with the sampler of 0.6. Customers of one bank paid 20 shops of another in their neighbourhood, and a seventh of their money elsewhere. Each fault was spread over the 40 or so accounts of one neighbourhood.
+The first sample was noisy enough for the wide search, which found 0.63. The second had quiet stars, was not searched everywhere, and passed at 0.43.
+
+A share is now searched everywhere after any new draw, and whenever a probe near the limit finds more than 1.6 times the largest star. On payments graphs that ratio was at most about 1.45, and in this one's first samples 1.7 to 2.4.
+The audit then erred by 0.92 ε, and its like of 40,000 accounts, which is in `MergedErrorTest`, by 0.88 for 1.10.
+
+**The cause is still there.** These neighbourhoods seem not to be taken for weak sets, so their rates are too low, and such a share takes about ten repairs. A first sample whose ripples meet none of its faults could still pass.
+
 ## Result
 
-RESULTS
+| | 0.6 | Now |
+|---|--:|--:|
+| Real rounds of 20 million accounts, three runs of each in turn on a quiet machine: samples with a repair | 24 of 54 | **0 of 54** |
+| Their bytes an account, in the later round | 17.6 | 17.8 |
+| 85% of accounts at any bank: samples with a repair; edges an account | 3 of 4; 9.2 | 0 of 12; 9.4 |
+| 55% mixing | 3 of 4; 5.8 | 0 of 12; 6.0 |
+| 50 transfers an account | 1 of 2; 6.2 to 6.4 | 0 of 8; 6.4 |
+| 390 transfers, the larger bank | 1 of 1; 10.2 | 0 of 3; 10.1 |
+| 390 transfers, the smaller bank | 1 of 1; 14.3 | 0 of 6; 11.5 |
+| Its CPU for measuring and repairs, s | 76 | 7 to 12 |
+| 200 transfers, 85% of accounts at any bank: repairs; edges | 8; 28.0 | 0; 20.2 |
+| 200 equal transfers | 0; 12.9 | 0; **16.5** |
+
+**The full-size bank** measured 0.439, 0.428, 0.425, 0.420 and 0.447 in five draws, for 36 to 52 CPU seconds. The last was mended at five pairs in three tiles. That took 1 s and the new searches 14, which is **1.35 measurements**.
+Four draws with earlier rates had a mend each, for 1.24 to 1.35. Two mends would cost about 1.7, and none of the nine needed that.
+
+**The tail.** At full size 9,700 stars pass 0.25, 930 pass 0.275, and 70 pass 0.30. The worst error of a sample rose from about 0.405 to 0.43 with twenty times the accounts.
+Twenty times more would give about 0.46, in several places, which one mend can take. But the suspects stop growing at 173 a side, so each range of accounts should then have its own.
+
+**Ten times the pairs**, on 250,000 accounts and for the whole sampler, warm: 1.4 s at 15 transfers an account and 12.1 s at 150. From 39 to 390 it went from 4.5 s to 26 to 31. Two thirds of a dense share's CPU is the wide search.
+
+**Audits.** In 1,000 new audited rounds of up to 4,000 accounts the worst error was 0.93 ε. Large ones are above. Two of the ten were [refused for their bytes](bugs/small-communities-pass-the-bound.md), as with the sampler of 0.6.
+
+**Planted faults**, of ten kinds that were chosen apart from this change, at 230ab01e: 156 of 168 samples were over the limit, and both this measurement and that of 0.6 found all 156.
+138 were mended and passed. Their worst true error was then 0.434, and at most 0.007 above the measured one.
+
+**On 32 machines**, at 37950653, no bank's sample needed a repair in the first full-size round. Measuring took 70 to 91 CPU seconds a bank, for 614. The round sent 20.3 bytes an account, for 36.8, so **the aim of 20 was missed**.
+
+**Not gained.** Resistances, the draw and one measurement cost what they did. Their profile is flat: no loop has more than 6%.
