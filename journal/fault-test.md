@@ -368,3 +368,15 @@ without that. [A later entry](fault-test-porters.md) has the later runs of seeds
   - A bad disk or a silent link shows in the status.
   - A site with no fault computes a round only once.
   - No account id is in the hub's replies, logs or disks.
+
+## Running it on real hosts
+
+Run `crosscut faults --against DIR --seconds 300 --out run/` on a new [deployment](../docs/deployment.md) with `--audit`. Once it prints `Faults may begin`, cause faults and undo them.
+Note each in `run/faults.txt`, with the Unix times at which it and its undoing began. An isolated voter counts as paused.
+
+```
+PART_WORKERS north-5,north-6 1799237200 1799237215
+LONG_CUT south 1799237260.1 1799237282.1
+```
+
+Then copy the nodes' logs to `run/logs/NODE.log`, and run `crosscut faults --check run/`.

@@ -151,3 +151,4 @@ The table of labels cost that bank 2.6 CPU seconds in a first round, and was lef
 
 - **Watches.** Like payments that add up to over three times the amount count as its split, and come last, only if the account has other such amounts that explain the rest. Otherwise, or with over 16 on one day, they are a payday, and not shown.
 - **A watched flow's limits.** A like amount is within three times, whole or split evenly. The flow has at most 24 further payments for each of the account's, 16 at one account, and 256 accounts in all. Another bank tells of one for every 50 of its accounts, for each asking bank, and questions that a bank passes on get what its own leave.
+- **The steps of the search.** Each bank looks back from its newest booking day, ignoring stray dates. It scores its own end of each new pair, by how rare such a payment is among accounts with a similar past. The two banks of a payment swap their scores for the best ones. A payment gains from others that meet it at an account, especially if they are close in time and amount. The hub gets the best pairs, joins them into flows, and ranks those.

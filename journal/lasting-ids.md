@@ -66,3 +66,7 @@ matching: 33 to 38 ms warm on a busy machine, and 440 ms the first time that a J
 At first their accounts were left out of the comparison. A test then called a cluster "shrunk" that went
 from 336 accounts to 330, because only 14 and then 12 were at banks that could say. They are now credited
 to their cluster's main source.
+
+## Details that the manual leaves out
+
+- A night is *quiet* if the settings are unchanged, and each bank has changes on at most half of its accounts and payees, and at most about 90,000.

@@ -81,3 +81,7 @@ On a 60 MB file system, mostly filled by another file, with 1 MB entries:
   partitions, failing machines and whole-site stops under load, with nothing lost or doubled. Its voters
   share one process, so a stop is not a power cut; torn tails are planted by other tests.
 - A leader paused for 125 s denied leading at the first question after it woke, and had caught up 1.3 s later.
+
+## Details that the manual leaves out
+
+- **Files set aside.** A voter moves files that it gives up to `log/set-aside-*`, which you may delete. The exception is `log/set-aside-entry-N`, its last copy after `log/` was deleted: stop it, and make that folder `log/`.

@@ -90,3 +90,4 @@ which site is speaking. Keys for 1,000 nodes take 1.2 s (12 CPU-seconds).
 - After a leader's crash, the count of a round's bytes may be a little too high.
   It misses only handshakes and heartbeats whose two ends both crash.
   The refused calls of a bank that is no member count too, at an estimate that stands as sent by the site that it calls. An applicant costs about 2 KB a second, and a site counts at most 16 KiB a second of such calls.
+- **Long waits.** To save heartbeats in a long wait, banks stop watching each other, and mark their reads stale until the round ends.

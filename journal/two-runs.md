@@ -93,3 +93,4 @@ gains a few collectives and a sum for each account that refinement judges, and l
 
   If none of them finds k communities, the hub also makes the textbook and the regularized run on its sample, provided that their vectors fit in 16 MiB and the sample is sparse. That is up to about 8,700 accounts at k = 20.
   It takes one of those if that is well within every bound of the Quality promise, and none of its own is. It never takes a textbook run that fuses the communities.
+- For the manual's [table of broken promises](../docs/methods.md#limits), the banks' samples at ε = 0.5 were solved as at the hub, and refined on the whole graph. Of the larger graphs, 48 have 120 to 960 communities.
