@@ -95,7 +95,7 @@ Twenty times more would give about 0.46, in several places, which one mend can t
 
 **Ten times the pairs**, on 250,000 accounts and for the whole sampler, warm: 1.4 s at 15 transfers an account and 12.1 s at 150. From 39 to 390 it went from 4.5 s to 26 to 31. Two thirds of a dense share's CPU is the wide search.
 
-**Audits.** In 1,000 new audited rounds of up to 4,000 accounts the worst error was 0.93 ε. Large ones are above. Two of the ten were [refused for their bytes](bugs/small-communities-pass-the-bound.md), as with the sampler of 0.6.
+**Audits.** In 1,000 new audited rounds of up to 4,000 accounts the worst error was 0.93 ε. In ten of 100,000 accounts it is now 0.92. Two more were [refused for their bytes](bugs/small-communities-pass-the-bound.md), as with the sampler of 0.6.
 
 **Planted faults**, of ten kinds that were chosen apart from this change, at 230ab01e: 156 of 168 samples were over the limit, and both this measurement and that of 0.6 found all 156.
 138 were mended and passed. Their worst true error was then 0.434, and at most 0.007 above the measured one.
