@@ -97,8 +97,8 @@ Twenty times more would give about 0.46, in several places, which one mend can t
 
 **Audits.** In 1,000 new audited rounds of up to 4,000 accounts the worst error was 0.93 ε. In ten of 100,000 accounts it is now 0.92. Two more were [refused for their bytes](bugs/small-communities-pass-the-bound.md), as with the sampler of 0.6.
 
-**Planted faults**, of ten kinds that were chosen apart from this change, at 230ab01e: 156 of 168 samples were over the limit, and both this measurement and that of 0.6 found all 156.
-138 were mended and passed. Their worst true error was then 0.434, and at most 0.007 above the measured one.
+**Planted faults**, of ten kinds that were chosen apart from this change, at 230ab01e: 222 of 240 samples were over the limit by an independent search, and both this measurement and that of 0.6 found all 222.
+199 were mended and passed. Their worst true error was then 0.436, and at most 0.007 above the measured one.
 
 **On 32 machines**, at 37950653, no bank's sample needed a repair in the first full-size round. Measuring took 70 to 91 CPU seconds a bank, for 614. The round sent 20.3 bytes an account, for 36.8, so **the aim of 20 was missed**.
 
