@@ -6,11 +6,11 @@
 Teams do not help, since each rank repeats the work by account and ships whole arrays. The aim for a round is 78 s, and the most 120. A fault may cost 60.
 
 **The choice.** Each follower takes half of the accounts. The leader does all that needs names, and searches for flows. Pairs stand on disk as exact sums, in a private order that lasts.
-Rates are fresh, and each half searches for slow modes alone. **That should take about 100 s, and misses the aim.** Only standing rates would come near it, and we have no sound guard that a real feed would pass.
+Rates are fresh, and each half searches for slow modes alone. **That should take 100 to 120 s, if the hub and the close come down to 33. It misses the aim.** Only standing rates would come near it, and we have no sound guard that a real feed would pass.
 
 ## The trials
 
-The prototypes are e23dc4a9 and 7abd017f, and `lab/src/test/divided.sh` there runs them. They use the product's ledger, sampler and coder. The bank is one of nine in `feed --scattered --days 28`, with 8.5 million accounts,
+The prototypes are e23dc4a9, 7abd017f and 79187ce3, and `lab/src/test/divided.sh` there runs them. They use the product's ledger, sampler and coder. The bank is one of nine in `feed --scattered --days 28`, with 8.5 million accounts,
 10.4 million ghosts and 128 million pairs, and its peers' answers are replayed. **Full size is 5.2 times that**, by simple proportion: caches and disks will be less kind.
 
 Each range is a process on four cores of a quiet machine with 32, and they talk over TLS on loopback. Our real machines [pay about 20 ns a byte](streamed-bank.md#teams) for their network, so *with tunnel* both ends burn 8 ns a byte more.
@@ -53,17 +53,34 @@ With the tunnel, two ranges took 8.9 s for that search, and one took 4.2.
 
 ### Districts
 
-A *district* is a range of blocks with their ghosts. It searches for slow modes on the pairs within it, and tells the others two numbers an account. Leaving pairs out only raises resistances.
+A *district* is a range of blocks with their ghosts. It searches for slow modes on the pairs within it, and tells the others two numbers an account.
 A pair between districts is rated by its ends' ways to their bulks. All else stays bank-wide: local resistances, prices, draw, fit **and measurement**.
 
-| More edges than with one search | 2 districts | 6 | 12 |
+| More edges than with one search, at 7abd017f | 2 districts | 6 | 12 |
 |---|--:|--:|--:|
 | The bank above | 0.2% | 1.8% | 2.1% |
 | Half of all payments leave their community; 2 million accounts | 2.5% | 31% | 36% |
 | `--free-choice 0.85`; 2 million | 3.5% | 11% | 12% |
 
-So two are cheap, and more are not. Districts must end between blocks: on a small bank six cost 0.5% more edges that way, and 10% when cut anywhere. The timings above had twelve; on one process, that search cost what the whole one did.
+So no more than two. Districts must end between blocks: on a small bank six cost 0.5% more edges that way, and 10% when cut anywhere. The timings above had twelve; on one process, that search cost what the whole one did.
 An earlier study made each range a bank of its own. With three, that cost 6 to 31% more edges, and left the error between ranges unmeasured.
+
+**Those districts broke ε, and no measurement noticed.** I had reasoned that leaving pairs out only raises resistances. With two forced on the sampler's tests, seven cases failed, and one cut kept 4e-7 of its weight. 79187ce3 mends two holes:
+
+- The bulks may be weakly joined. The larger is now the bank's, and the other district's accounts add the resistance between the two.
+- A small weak set that the border tears can be too small on each side for the search, while its members' local resistances still count the other half. An account whose local resistance in its district is several times the bank-wide one is now rated by the former.
+
+| With `-Ddistricts=2`, and that factor (`-Dtorn`) | None | **8** | 2 |
+|---|---|---|---|
+| `WeakCutsTest` | Fails | Passes | Passes |
+| `RandomConsortiumTest` | Passes | Passes | Passes |
+| `SparsifierTest` | Passes | Passes | Keeps too many edges |
+| `MergedErrorTest` | Not run | Not run | Passes |
+| More edges: 420,000 accounts, half of whose payments leave their community | 2.6% | 4.8% | 25% |
+| 8 million accounts, and 15% | | | 1.4% |
+
+**So take 8.** It rests on those tests, and on no proof. If a harder test breaks it, use 2 where under a tenth of the inner pairs cross the border.
+Elsewhere both followers would then fold all tiles and run one search, and divide the rest. That takes 10 s longer.
 
 ### Other options
 
@@ -84,7 +101,7 @@ A *layout* gives each ledger id a vertex, and cuts the vertices into tiles and d
 - A *piece* is a block's part of one tile, and is what the hub is told as a block. A large block is cut by a lasting keyed hash of the id, never by its order, which would show ages.
 - Each piece, and each run of ghosts, ends in 5% of spare vertices. Vertices with no pair did not trouble the sampler in a trial with 3% of them.
 - A *newcomer* has a positive sum at the cut, and no vertex. In the order of ids, each takes the next spare vertex in the piece of its lowest neighbour, or failing that in the next piece with room.
-- A bank of under 20 million pairs has one district, and any other two. Balance them by entries: halves of the accounts differed by a quarter in CPU.
+- A bank of under 20 million pairs has one range. Any other has two, each a district. Balance them by entries: halves of the accounts differed by a quarter in CPU.
 - It is made anew when half of the spares are used, when its blocks [no longer do](kept-blocks.md#kept-blocks), and after a sweep of the dictionary or a change of members. The last two make it void.
 
 A round with no valid layout, or with no spare left, makes one from its cut at each follower, as today. That adds about 50 s.
@@ -145,8 +162,8 @@ Add 15 s where the survivor lacks the other district's tiles. **The second row t
 
 - **Workers gain little, and save no heap.** Six ranges were 1.3 times as fast as two. Beyond two, ranges need their own numbering of halos throughout the sampler. With eight, a range touched half of the accounts and a sixth of the ghosts, which would be 37% of the heap.
   They also need districts that cost weak graphs less. Try a second search on the contracted districts.
-- **A weak set that lies in both districts** is found as two halves. The merged error was not checked with districts, and the prototype leaves out the way between the two bulks.
-- **Acknowledgments.** All three voters compute. The leader's work is given two threads, and followers no longer read the ledger or outgrow the page cache. Whether that keeps 25 ms was not measured.
+- **A weak set that lies in both districts** has its cut measured only as two halves. The merged error with districts was checked on small graphs alone, and their price where most pairs cross banks only before the mend.
+- **Acknowledgments.** All three voters compute. The leader's work is given three threads, and followers no longer read the ledger or outgrow the page cache. Whether that keeps 25 ms was not measured.
 - **The nodes' 2,800 CPU seconds** are probably no work of the round. At [4.5 and 1.7 ms a batch](small-batches.md), the live feed costs 2,600 in 606 s. They should shrink with the round.
 
 ## The time budget
@@ -171,7 +188,11 @@ Seconds at full size. Figures in italics are estimates, and the others are the t
 | The hub and the close, which must be brought to this | | *33* | *33* | *33* |
 | **The round** | | 119 | **101** | **95** |
 
-Machines that are a third slower add 12 to 20 s. Beside this the leader spends *32* CPU s on names, which must be done by second 25, and [120 on flows](flows.md#at-full-size), which end near second 75.
+**Real machines are a third slower.** In [a round at full size](the-close.md#at-full-size), one voter took 104 s from its tiles to the passed sample, where this table has 79. The last two columns then become 119 and 106, so hidden sending is needed.
+The hub and the close took 95 s there, without the wait for flows.
+
+Beside this the leader spends *32* CPU s on names, which must be done by second 25, and [120 to 150 on flows](flows.md#at-full-size). Those took about 100 s in that round, beside the close and from a cold disk, before the hub could join them.
+So they must begin at the request, and are nearly as long as the rest. About 45 of those CPU seconds follow the swap with the slowest bank. If they turn out longer, divide their scan by shards.
 A bank then costs about 600 CPU s, so nine and the hub are a little over 6,000. The first pairs leave within 15 s only with the sure pairs.
 
 What is left to gain is in the search for slow modes. A third of this bank's accounts lie outside all cores.
@@ -208,15 +229,15 @@ It deletes `KeptBlocks`, `Combining`, `BuiltShare.shardsOf` and every `Team` in 
 **3. Ranges and districts** (the rest of `graph.pairs`, `spectral.sparsify`).
 
 ```java
-Tiles(Team ranges, int own, int[] starts, byte[] districtOfTile);  // a rank has whole districts
+Tiles(Team ranges, int own, int[] starts, byte[] halfOfTile);      // a rank has one half, or both
 void Pairs.pass(Consumer<Tile> body, Shared... written);           // sends each tile's part when done
 Rates Sparsifier.rates(Pairs share, Peers peers, ...);             // a step
 Sample Sparsifier.sample(Pairs share, Rates rates, ...);           // a step; searches a district that it lacks
 ```
 
-Begin from `Districts`, `Tiles.share` and `PairsBuilder.route` in the prototype. Make a district a view of the share, not a copy, and rate the way between the bulks as `Crossing` does between banks.
+Begin from `Districts`, `Tiles.share` and `PairsBuilder.route` at 79187ce3, and make a district a view of the share, not a copy. Land two ranges with one search first, which cannot weaken ε.
 The search for slow modes becomes a program for one process, which deletes `Slices` and the sharing in `Cores`, `Filter`, `Modes`, `Skeleton`, `Quotient` and `CutSums`.
-Run `MergedErrorTest` with two districts, on closed communities and on a weak set that lies in both.
+Run every test of ε with two districts forced, and plant faults in a weak set that lies in both.
 
 **4. The leader's part** (`bank.round.names`, `upload` and `close`, `bank.align`).
 
@@ -247,7 +268,8 @@ This package also logs the layout, and runs preparations in the engine between r
 | Rows at coding (4), a layout with the fresh read (2), and its entry in the log (5), all on one voter | 145 s |
 | The tail (1), the fold (2) and preparations (5) | 130 s |
 | Names and flows at the leader (4, 5) | 119 s |
-| Districts (3), and two ranges (5) | 101 s |
+| Two ranges (3, 5) | 111 s |
+| Districts (3) | 101 s |
 | Steps that survive a lost range (5), hidden sending (3), and sure pairs (3, 4) | 90 s |
 
-Each row is worth having without the next. If time is short, roles in place of the fourth give 112 s, and need nothing of package 3.
+Each row is worth having without the next. If time is short, roles in place of the ranges give 112 s, and need nothing of package 3.

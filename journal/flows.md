@@ -142,10 +142,13 @@ One bank of 8.5 million accounts and 128 million pairs was replayed on four core
 | Runs are merged from both ends | 7.4 (7.1 to 7.7) | 24.6 (23.7 to 26.2) |
 | Batches of 512 sums a run, not 2,048 | 6.9 (6.6 to 7.4) | 22.9 (21.9 to 24.9) |
 
-That is 180 ns a pair, or 120 CPU seconds at full size. I expected most from the habits, which were over a quarter of a crowded machine's profile. Here their gain is within the noise.
+That is 180 ns a pair, or 120 CPU seconds at full size; real voters took about 150. I expected most from the habits, which were over a quarter of a crowded machine's profile. Here their gain is within the noise.
 Decoding the sums and two scattered reads for each would be about 35 ns, so the search is at five times its floor. The profile is flat, and merging the runs is its largest part.
 
 The table of labels cost that bank 2.6 CPU seconds in a first round, and was left alone. [The divided bank](divided-bank.md) moves the search to the leader, from the round's start.
+
+**The hub's join** took 25 s on one thread in a round at full size, while every site waited. It now decodes three banks at once, grows both lists' forests side by side, and makes groups and pictures on all cores.
+On 4 million made-up links it sent the same bytes, for 21 CPU seconds against 23. That machine was too crowded to show a gain in time. Over half of the work is making groups, which are boxed maps.
 
 ## Details that the manual leaves out
 

@@ -22,6 +22,9 @@ after another. Looking up 256 transfers' ends in one loop, with huge pages, left
 
 Ids can be turned back into account numbers, so scoring needs no table of names. A bank's part of the score is a contingency table, and takes 59 to 91 s.
 
+**`feed` hung when its heap was short.** It had twelve senders for each bank, and each held a batch for every bank. When one ran out of memory, the next waited for it uninterruptibly. Senders are now as many as half of the heap holds, and their wait ends with the failure.
+Nine banks with `--free-choice 0.85` then load in 400 MB, though slowly, and 40 MB gives the usual advice.
+
 ## One bank first
 
 One full-size bank had 45 workers. Its eight peers were empty and had no mirrors, and the hub was one machine of eight cores.
