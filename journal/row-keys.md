@@ -56,6 +56,8 @@ First, 0.6's own tests were run on the released jars with each ledger's steps re
 
 The readers lost about 2,500 lines, and the rule added about as many. The estimate had been 400: it left out adoption, claims, Debezium's envelope and tombstones.
 
+One rule for plain files went with them by mistake, since all its tests used operations: a correction to 0 beside a refund with its id. Such a file then lost its payment with exit 0. `Zeros` is back, and is tested on plain rows.
+
 ## What stays
 
 - A false declaration still miscounts: a key that two rows share, or a sequence that a delete does not raise. A file says when deletes tie with rows. A batch only counts them as skipped, since an overwrite has the same bytes.

@@ -123,7 +123,7 @@ final class CheckedFile implements AutoCloseable {
 
   /** The file as it reads beside what its banks have saved, which is mostly itself. */
   CheckedFile beside(SavedRows saved) {
-
+    settlement.checkZeros(saved);
     if (alone || !settlement.dependsOnSavedRows()) return this;
     CheckedFile file = new CheckedFile(input, banks, false, saved, _ -> {});
     try {

@@ -36,7 +36,15 @@ final class Lookup {
 
   /** The places of the rows that are saved just so. An undated one is so on any day. */
   BitSet same(List<@Nullable Posting> rows) {
+    return find(rows, true);
+  }
 
+  /** Of rows that are no payments: the places of those whose name a saved payment has. */
+  BitSet paid(List<@Nullable Posting> rows) {
+    return find(rows, false);
+  }
+
+  private BitSet find(List<@Nullable Posting> rows, boolean same) {
     Map<String, Asked> byText = new HashMap<>();
     Long2IntOpenHashMap namesakes = new Long2IntOpenHashMap();
     Map<Round, List<Asked>> rounds = new HashMap<>();
@@ -61,27 +69,27 @@ final class Lookup {
     rounds.forEach((round, asked) -> {
       // Rows of one day and with one other bank tend to have come together.
       asked.sort(Comparator.comparingInt(Asked::day).thenComparingInt(Asked::peer));
-      ask(round.bank, asked, found);
+      ask(round.bank, asked, same, found);
     });
     return found;
   }
 
   /** A voter of release 0.5 only counts, so rows that differ are halved. */
-  private void ask(int bank, List<Asked> rows, BitSet found) {
+  private void ask(int bank, List<Asked> rows, boolean same, BitSet found) {
     StringBuilder csv = new StringBuilder(form.header()).append('\n');
     rows.forEach(row -> csv.append(row.text).append('\n'));
     Preview preview = saved.preview(bank, csv.toString().getBytes(UTF_8));
     if (preview == null) return;
     Preview.Known known = preview.known();
-    int count = preview.receipt().repeated();
+    int count = same ? preview.receipt().repeated() : preview.receipt().corrected();
     if (known != null) {
-      Preview.Known.rows(known.repeated()).stream()
+      Preview.Known.rows(same ? known.repeated() : known.corrected()).stream()
           .forEach(row -> rows.get(row).places.forEach(found::set));
     } else if (count >= rows.size()) {
       rows.forEach(row -> row.places.forEach(found::set));
     } else if (count > 0) {
-      ask(bank, rows.subList(0, rows.size() / 2), found);
-      ask(bank, rows.subList(rows.size() / 2, rows.size()), found);
+      ask(bank, rows.subList(0, rows.size() / 2), same, found);
+      ask(bank, rows.subList(rows.size() / 2, rows.size()), same, found);
     }
   }
 }

@@ -67,6 +67,7 @@ public final class Settlement implements AutoCloseable {
   private final Scratch scratch = new Scratch();
   private final Namesakes namesakes;
   private final Latest latest;
+  private final Zeros zeros;
   private final Piles equalRows = new Piles(3);
   private final Reversals reversals = new Reversals();
   private final Legs legs = new Legs();
@@ -108,6 +109,7 @@ public final class Settlement implements AutoCloseable {
     banks = saved == null ? null : new Lookup(saved, file, form);
     namesakes = new Namesakes(file.corrects());
     latest = new Latest(file.corrects());
+    zeros = new Zeros(file, layout);
     compared = lines != null && !(alone && !hasIds() && !file.hasRates());
     mayHaveLegs =
         profile.minus() == Minus.DEBIT
@@ -132,6 +134,11 @@ public final class Settlement implements AutoCloseable {
 
   public boolean hasVersions() {
     return form.hasVersions();
+  }
+
+  /** After the reading: refuses the {@link Zeros} that stay in doubt. */
+  public void checkZeros(SavedRows saved) {
+    zeros.check(new Lookup(saved, file, form));
   }
 
   /** Ask after the reading whether it must be read again, once its banks can be asked. */
@@ -271,6 +278,7 @@ public final class Settlement implements AutoCloseable {
     } else if (name != null) {
       boolean mirror = !transfer.isOutside() && !file.owns(transfer.fromBank());
       namesakes.add(name, text.digest(0)[0], facts, row.line(), mirror);
+      if (!mirror) zeros.add(row);
     } else if (compared) {
       addEqual(digest, row.line());
     }
@@ -367,6 +375,7 @@ public final class Settlement implements AutoCloseable {
     rowsOfNonMembers = read.skipped().getOrDefault(RowReader.NO_MEMBER, 0L);
     notes = new Notes(lastLine, hasVersions(), scratch);
     reported.stream().forEach(line -> notes.leaveOut(line, Notes.Reason.REPORTED));
+    zeros.settle();
     refuse(namesakes.settle(notes));
     refuseChanges(latest.settle(notes));
     settleLegs();

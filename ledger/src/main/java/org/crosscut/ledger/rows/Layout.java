@@ -192,6 +192,13 @@ public final class Layout {
         .collect(toSet());
   }
 
+  /** Tests whether a status or a flag says that a row is no payment. */
+  public Predicate<Row> saysUnpaid() {
+    List<Standing> statuses = Standing.of(this);
+    return row ->
+        statuses.stream().anyMatch(each -> each.knows(row) && each.of(row) == Profile.Says.NONE);
+  }
+
   /** All fields with this meaning. There may be several statuses or operations. */
   public IntStream fieldsOf(Column column) {
     return column == Column.STATUS || column == Column.OPERATION
