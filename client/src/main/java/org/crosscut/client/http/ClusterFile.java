@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
@@ -27,7 +28,7 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
    * One site.
    *
    * @param ca the certificate that verifies the URLs; if relative, to the cluster's folder
-   * @param token allows everything at this site
+   * @param token allows everything at this site; empty or absent if this folder has no access
    * @param roleTokens a token for each single role, to hand out
    * @param nodes the voters, any of which answers HTTP
    * @param workers the nodes that only compute
@@ -38,6 +39,12 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
       Map<String, String> roleTokens,
       List<Node> nodes,
       List<Node> workers) {
+    public Site {
+      token = Objects.requireNonNullElse(token, "");
+      roleTokens = Objects.requireNonNullElse(roleTokens, Map.of());
+      workers = Objects.requireNonNullElse(workers, List.of());
+    }
+
     public Stream<Node> all() {
       return Stream.concat(nodes.stream(), workers.stream());
     }
