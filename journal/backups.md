@@ -32,3 +32,4 @@ data folder left empty. No full-size bank was backed up, and each backup is a wh
 - After a loss, positions leap by at least 100 million, past those of the lost transfers. Until the bank has reached the hub, batches get 503 if their source has a profile, or if they have a minus or a column that a lost profile may explain. Batches are read by today's members, and a batch or file with a row from before the horizon is refused whole.
 - `restore` refuses another cluster's backup, and a voter another cluster's data folder. They know their own by any one site's authority. A bank's backup from 0.5 is known by its `bank.secret` instead, and a hub's backup from 0.5 cannot be checked.
 - `GET /v1/loads` has the header `Crosscut-Restored` between a restore and `accept-loss`.
+- A batch after a restore is refused with the cause `order` if it may undo a newer row, repeat rows with no ids, or be from before a change of its profile.

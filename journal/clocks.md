@@ -43,3 +43,9 @@ ten simulated days with restarts and overlapping entries, no age is overstated a
   file in 1970. Both are closed.
 
 Since then a date has stopped hiding anything unless it is checked: see [wrong-clocks-and-windows.md](bugs/wrong-clocks-and-windows.md).
+
+## Details that the manual leaves out
+
+- **A wrong date.** The window follows the bank's date if that is within 15 minutes of the hub's and has not jumped. Otherwise it moves only by the time that the voters have run.
+  If both have the same wrong date, rounds may leave out too much until it is set right.
+- The manifest shows the window as `window_first_day` and `window_start`.

@@ -115,3 +115,12 @@ It found one bug, at seed 34: after one bank's restore, `--as-new` gave the othe
 - A false declaration gives a wrong graph: one payment under two ids, or a wrong `--as-new` or `disjoint_from`.
 - A feed that writes the same names between a file's dry run and its batches can get it refused halfway. What is saved then is right, and counts once.
 - An incoming payment from a non-member is named by its id and its payer's account, since the bank's name may change. Correcting that account leaves both rows in the total. No edge is affected.
+
+## Details that the manual leaves out
+
+- **A correction** to 0 is refused if a payment and its reversal share the id, also if its file has that reversal as pending.
+- Versions are numbers or times, and one of the other kind counts as none.
+- **A mirror with no id** is skipped. Once its bank has left, it is saved like a row with no id, but is repeated if it equals a saved one and its batch repeats saved ids.
+- **Offsets.** At a saved offset a higher version applies, and a new id is refused unless the bank may have forgotten it.
+- **Another way.** A batch is refused for a day that was loaded in another way, which includes by release 0.4, only if it is dated and its source has never sent in this way before. Rows before a `changeover` are not skipped if they correct a saved id.
+- **The horizon.** A bank always keeps the ids that it saved, or that are booked, in the last three days, unless a shorter window erases them. Undated ids stay ten days, since they may be booked up to a week after they came.

@@ -60,3 +60,7 @@ The memory of all processes together rose from 4.2 to 4.9 GiB, and had not stopp
 **What is left.** The numbers never shrink after a spike: a hole takes 8 bytes on disk, and its place in a round's arrays. Without a window nothing is erased, so only a leaver's ids go.
 
 **Tests.** `SweepModelTest` has churn, corrections, a departure, sweeps that overtake batches, and a voter that is killed and replays. It then searches every file for ids. Also `SweepTest`, `DictionaryTest` and `NightsBenchTest`.
+
+## Details that the manual leaves out
+
+- **Rows booked ahead.** Beyond 4,096 accounts for one future day, or 131,072 in all, an id may stay until other rows that were booked ahead beside it have left.

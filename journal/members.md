@@ -91,3 +91,4 @@ When the first hub took over again, its newest clustering was one that no member
 - A word counts only while its bank can confirm it to the hub. A withdrawal that comes too late gets 409, or 503 while that is unknown.
 - If a bank was removed while out of reach, it learns of that when it next calls the hub between rounds.
 - A bank that has left is refused. If it still calls, the hub calls back at its last known address and tells it the present members, with newcomers' certificates and gateways.
+- **The header `Outsiders`.** A new or restored bank answers 503 to it until the hub has confirmed the members. For a restored one, a hub that was rebuilt too, or is one of two, must first hear all banks.
