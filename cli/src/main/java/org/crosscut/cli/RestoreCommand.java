@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.bank.node.BankNode;
+import org.crosscut.base.Levels;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.ClusterFolder;
@@ -76,7 +77,7 @@ final class RestoreCommand extends Action {
     if (backup.predatesLevel()) {
       terminal.print(
           "The site will be held at level %d, until 'crosscut level DIR %s --release'.",
-          backup.level(), backup.site());
+          Math.max(backup.level(), Levels.OFFERED.oldest()), backup.site());
     }
   }
 
