@@ -69,6 +69,30 @@ class ReceiptsTest {
     }
   }
 
+  @Test
+  void aCopyOfACrashedFolderStaysInDoubtThoughTheHubThenClearsIt() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      Path data = cluster.data("bank1-1");
+      succeed("ingest", dir, payment("p", "q"));
+      succeed("round", dir, "--k", 1);
+      cluster.kill("hub-1", "bank1-1");
+      copy(data, scratch.resolve("snapshot"));
+      cluster.start("bank1-1", Reporter.SILENT);
+      succeed("ingest", dir, payment("q", "r"));
+
+      cluster.kill("bank1-1");
+      Folders.delete(data);
+      copy(scratch.resolve("snapshot"), data);
+      cluster.start("bank1-1", Reporter.SILENT);
+      assertContains(notesOf("ingest", dir, payment("r", "s")), LACKS);
+      cluster.start("hub-1", Reporter.SILENT);
+      awaitRefusal("its data is an old copy", "round", dir, "--k", 1);
+    }
+  }
+
   private Path payment(String payer, String payee) throws IOException {
     String text = "%s,transaction_id\nbank1,%s,bank1,%s,5,T%2$s\n";
     return Files.writeString(

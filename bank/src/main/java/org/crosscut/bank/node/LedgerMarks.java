@@ -81,6 +81,11 @@ final class LedgerMarks {
                 voter.log().lastOverrule().orElse(null), origin.standing().copy()));
   }
 
+  /** Not for a copy of what a crash left, which the hub's older watermark may clear of doubt. */
+  boolean willLogALoss() {
+    return isUnexamined() && !origin.standing().isWreck();
+  }
+
   /** The entry that takes positions past the history that this loss gave up. */
   byte[] leapPast(BankState.Loss loss) {
     Optional<Mark> lost = lacked(loss);

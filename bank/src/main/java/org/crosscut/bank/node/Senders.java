@@ -41,7 +41,7 @@ record Senders(
     Optional<Mark> lacked = Optional.ofNullable(sealed).flatMap(marks::unheld);
     if (sealed == null || lacked.isEmpty()) return;
     request.header(ReceiptHeaders.LACKED, String.valueOf(lacked.get().watermark().position()));
-    if (marks.isUnexamined() || marks.accountsFor(lacked.get(), voter.state().loss())) return;
+    if (marks.willLogALoss() || marks.accountsFor(lacked.get(), voter.state().loss())) return;
     try {
       voter.log().appendControl(entryOf.apply(new BankEvent.Lost(sealed))).join();
     } catch (CompletionException e) {
