@@ -56,6 +56,22 @@ New hard graphs, with the banks' samples of 6ddab9b1, refined on the whole graph
 The large ones ran at 3918be97, before the finer tiles, and the small ones just before it. Of the large, 19 had a regularized run, none a textbook run, and 60 a reference for the grain. **The 100 large graphs also served for tuning**, and one break among them led to the halves above. Single graphs lose up to .18, where the best of eight runs had been lucky, and gain up to .32.
 Two of the saved payment graphs lose a little: 55% mixing at k = 100 has .87 for .89 after refinement, at an eighth of the cost, and families at 3 million have .970 for .971 at the hub.
 
+## In real rounds
+
+Three banks with 150,000 to 200,000 accounts, and the banks' own refinement. Each figure is one round's ARI.
+
+| | 6ddab9b1 | Now |
+|---|--:|--:|
+| 85% free choice | .997 | .997 |
+| Families of five, k = 150; k = 20 | .981; .974 | .981; .975 |
+| Families with 20% mixing, k a quarter too high | .966 | .967 |
+| Chains; shops with k a quarter too high | .985; .940 | .985; .940 |
+| 55% mixing, k = 100 | .855 | .858 |
+| 55% mixing, k = 20 | .79 | **.49** |
+
+The last was no chance: eight rounds of ten had .49 to .66. `Settling` fused a few large communities among the aggregates of both drafts, so the sketch was no way out. More halving or more runs did not help.
+The sketch's aggregates are therefore purified by votes again, which gave .81 with each seed. All other figures on this page are from before that.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |
@@ -85,7 +101,6 @@ No loop has a fifth of the profile. Decoding is a sixth to a third, and is deare
 
 - **55% mixing.** With communities of 15,000 the first draft stays faint, and the sketch's draft wins, at ARI .84 for .79. Going to the sketch at once, when nearly all are loose, should halve the time.
 - **Crossing pairs** give the hub a sample about 2.5 times as dense, and an order that says nothing. On 900,000 accounts the solver took 3.6 s, about three times a plain graph's, and nothing here changes that.
-- One sweep of refinement at the hub was judged with refinement on the whole graph, and not with the banks'.
 - A first halving still reads all communities 40 times, and up to 200 communities it has no trial. Its trial is the largest part of what a wrong k costs.
 - At full size a tile holds at most 1.5 million rows, which is little more than one family. Close tiles have not run there.
 - Tiles of close communities lose some small ones. Under 2% of them raise no doubt.

@@ -33,13 +33,14 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   /** From the communities that tiles show, and regions that grow around random seeds. */
   Draft fromSeeds(long seed) {
     progress.stage("regions");
-    return aggregated(Regions::growWithHeadStart, seed)
+    return aggregated(Regions::growWithHeadStart, all -> all.purifyOrSettle(this::voters), seed)
         .search(goal(k, WHOLE), this::byEigenvectors);
   }
 
   /**
    * From the cells of a spectral sketch. The search starts with each aggregate alone, so it does
-   * not share what has misled the eigenvectors.
+   * not share what has misled the eigenvectors. Nor are its regions settled, which may have fused
+   * the first draft's communities.
    */
   Draft fromSketch(long seed) {
     progress.stage("sketch");
@@ -48,6 +49,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     Level level =
         aggregated(
             regions -> regions.growFrom(free -> Cells.of(votes.graph(), free, k, cells, seed)),
+            Regions::purify,
             seed);
     return level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node));
   }
@@ -250,14 +252,14 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     return new Goal(clusters, votes.noiseRetention(), cut, tuning);
   }
 
-  private Level aggregated(Consumer<Regions> growth, long seed) {
+  private Level aggregated(Consumer<Regions> growth, Consumer<Regions> purifying, long seed) {
     int[] label = core.labels();
     Regions regions = regions(votes.graph(), label, core, k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
     regions.merge(core.trees(), spareNodes(k));
     progress.stage("purify");
-    regions.purify(this::voters);
+    purifying.accept(regions);
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
     regions.separate(votes.inChain());
     progress.stage("eigenvectors");

@@ -221,15 +221,18 @@ final class Regions {
     }
   }
 
+  /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
+  void purify() {
+    purify(tuning.purifyingSweeps());
+  }
+
   /**
-   * Votes until nearly all have settled. After merging, neighbours agree far more often. If few
-   * agree even so, votes would freeze a large graph's regions while they are still mixed, and
-   * {@link Settling} takes over.
+   * The same, but if few agree even so, votes would freeze a large graph's regions while they are
+   * still mixed, and {@link Settling} takes over. That may let a region flood several communities.
    *
    * @param believers marks the owned vertices that would take part in that
    */
-  void purify(Supplier<long[]> believers) {
-    double calm = tuning.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
+  void purifyOrSettle(Supplier<long[]> believers) {
     int sweeps = tuning.purifyingSweeps();
     if (Effort.isLarge(graph) && uncovered > LEAST_PURIFIED_SHARE) {
       firm = voteAgain(new Series(PROBING_SWEEPS, 0, wantedRegions() / 2));
@@ -242,6 +245,11 @@ final class Regions {
         return;
       }
     }
+    purify(sweeps);
+  }
+
+  private void purify(int sweeps) {
+    double calm = tuning.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
     var _ = voteAgain(new Series(sweeps, calm * vertices, wantedRegions() / 2));
   }
 

@@ -147,6 +147,15 @@ class EffortTest {
     assertEquals(1, Collections.frequency(stages, "recut"), stages.toString());
   }
 
+  /** Settling loses such towns among the aggregates, so the sketch's are purified by votes. */
+  @Test
+  void aFewLargeFaintTownsAreFoundFromTheSketch() {
+    Families all = Families.of(3, 6000, 0, 0.66);
+    double purity = purity(solve(1, all.vertices, all.edges, all.towns), all.townOf);
+    assertTrue(purity > 0.7, purity + " are with their town");
+    assertTrue(stages.contains("sketch"), stages.toString());
+  }
+
   /** Quarters of one town would be twice as loose as any cluster of a run with no spare label. */
   @Test
   void aFewSpareLabelsEachHalveACommunity() {
