@@ -86,7 +86,7 @@ final class RecordReader {
   private final BitSet compound = new BitSet();
   private final BitSet numbers = new BitSet();
 
-  /** The partitions whose last record had a lone value as its key, and not that of its row. */
+  /** The partitions in which a key that is a lone value is not known to be its row's. */
   private final Set<Integer> keyedOtherwise;
 
   RecordReader(Rules rules, FeedSettings.Reading reading, String bank) {
@@ -168,7 +168,8 @@ final class RecordReader {
     values.addAll(keys.read(record.key()));
     if (values.isEmpty()
         || (RecordKeys.isLone(record.key()) && keyedOtherwise.contains(record.partition()))) {
-      throw new BadRecord("it is a tombstone, and its key is not the row_key " + keys.names);
+      throw new BadRecord(
+          "it is a tombstone, and nothing shows that its key is the row_key " + keys.names);
     }
     names.addAll(keys.names);
     names.add(ChangeColumns.TOMBSTONE);
@@ -216,7 +217,7 @@ final class RecordReader {
     Judged row = shape.rows.judge(values);
     Change change = row.change();
     if (change != null && change.isIgnored()) return;
-    if (change != null && change.sequence() != null) noteKey(item, shape.layout);
+    if (change != null && item.record.value() != null) noteKey(item, shape.layout);
     if (change != null && change.sequence() == null && !isKeyedByRow(item, shape.layout)) {
       item.question =
           ("the record %s has no sequence, and its key is not its row's, so no offset orders it. Name"

@@ -7,7 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.crosscut.base.Unavailable;
 import org.crosscut.client.Failure;
@@ -26,6 +28,7 @@ import org.crosscut.ledger.rows.Profile;
  * letters before any batch passes its offset. Each partition may have a thread of its own.
  */
 final class Saver {
+  private static final int RECORDS_LOOKED_BACK = 1024;
   private static final int MOST_ROWS = 6_000;
 
   /** The bank names one bad row in each reply, so batches are small where there are some. */
@@ -60,6 +63,7 @@ final class Saver {
   private final Map<Integer, Integer> mostRows = new ConcurrentHashMap<>();
   private final Set<Integer> hasWaited = ConcurrentHashMap.newKeySet();
   private final Set<Integer> keyedOtherwise = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> begun = ConcurrentHashMap.newKeySet();
   private volatile int badInAll;
 
   Saver(
@@ -97,7 +101,11 @@ final class Saver {
 
   private Outcome save(
       int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
-    RecordReader reader = new RecordReader(rules, settings.reading(), bank.name(), keyedOtherwise);
+    RecordReader reader = readerBy(rules);
+    if (!records.isEmpty() && !begun.contains(partition)) {
+      learnKeying(readerBy(rules), records);
+      begun.add(partition);
+    }
     // After a wait, little is read at first, since all that follows the next wait is read again.
     int size = hasWaited.remove(partition) ? ROWS_AFTER_A_WAIT : MOST_ROWS;
     Future<List<Item>> ahead = readAside(reader, records, 0, size);
@@ -109,6 +117,37 @@ final class Saver {
       if (!(outcome instanceof Saved)) return outcome;
     }
     return saveAllowed(partition, Tasks.result(ahead), end, rules);
+  }
+
+  private RecordReader readerBy(Rules rules) {
+    return new RecordReader(rules, settings.reading(), bank.name(), keyedOtherwise);
+  }
+
+  /**
+   * A tombstone's lone key counts only once a record has shown that such keys are their rows'. If
+   * it is the first after a start, the records around it must show that.
+   */
+  private void learnKeying(RecordReader reader, List<ConsumerRecord<byte[], byte[]>> records) {
+    ConsumerRecord<byte[], byte[]> first = records.getFirst();
+    keyedOtherwise.add(first.partition());
+    if (first.value() != null || !RecordKeys.isLone(first.key())) return;
+    records.stream().filter(record -> record.value() != null).limit(1).forEach(reader::read);
+    long from = Math.max(0, first.offset() - RECORDS_LOOKED_BACK);
+    try (Scanner scanner = new Scanner(settings, Scanner.BYTES_OF_MANY)) {
+      // Retention may have deleted the earlier ones.
+      for (; from < first.offset(); from = Math.ceilDiv(from + first.offset(), 2)) {
+        try {
+          scanner.scan(
+              Map.of(
+                  new TopicPartition(first.topic(), first.partition()),
+                  new Scanner.Stretch(new OffsetAndMetadata(from), first.offset())),
+              reader::read);
+          return;
+        } catch (OffsetOutOfRangeException _) {
+          // A shorter stretch is tried.
+        }
+      }
+    }
   }
 
   /** The next batch's records are split while the bank saves this one. */

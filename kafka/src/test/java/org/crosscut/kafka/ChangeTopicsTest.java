@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ChangeTopicsTest extends OnABroker {
   /** The tests share a bank. */
   private static final String APART =
-      "'disjoint_from':['debezium','upserts','undeclared','oracle','serials']";
+      "'disjoint_from':['debezium','upserts','undeclared','oracle','serials','restarted']";
 
   private static Command keyed(String topic, int partitions, String key) {
     Command command = new Command(scene, topic, partitions);
@@ -188,6 +188,22 @@ class ChangeTopicsTest extends OnABroker {
     command.once();
     assertEquals(before.plus(1, 100), scene.books());
     assertEquals(Set.of("serials-0@3"), scene.deadLetters("serials").keySet());
+
+    send(command, 0, "2", null);
+    command.once();
+    assertEquals(before.plus(1, 100), scene.books());
+    assertEquals(Set.of("serials-0@3", "serials-0@4"), scene.deadLetters("serials").keySet());
+  }
+
+  @Test
+  void aTombstoneThatIsTheFirstRecordAfterAStartDeletesItsRow() {
+    Command command = keyed("restarted", 1, "transaction_id");
+    send(command, 0, "71", json("'tx_id':71,'amount':1,'op':'c'"));
+    send(command, 0, "72", json("'tx_id':72,'amount':4,'op':'c'"));
+    command.once();
+    send(command, 0, "71", null);
+    command.once();
+    assertEquals(before.plus(1, 400), scene.books());
   }
 
   @Test
