@@ -74,3 +74,10 @@ One rule for plain files went with them by mistake, since all its tests used ope
 | A payment stayed though it had failed | Oracle's SCN was taken for a sequence, but a row's changes may share one. | Offsets order them. |
 | With a key that is not the id, a plain row stayed when its payer moved to another bank | Only a key that is the id looked for it among the bank's own. | Both look, and ask. |
 | With such a key, a plain mirror could be neither updated nor deleted | The change was in doubt, and a mirror in doubt is left out. | It replaces the mirror. If they were twins, one is missing either way. |
+
+## A tombstone's key
+
+A topic may be keyed by a serial number while the row key is a numeric transaction id, and a tombstone then deleted another payment. The first guard went by the record before it, which `consume` forgot at each stop.
+A lone key now counts only once a record has shown that it is the row's, for which up to 1,024 earlier ones are read again.
+
+**Not tried.** A Postgres transaction that is open during Debezium's snapshot may have a lower position than the snapshot's rows, and its change would then be skipped.

@@ -21,3 +21,8 @@ A sender forgets a receipt that the bank lacks, but not after a 503, when the lo
 
 **What is left.** A round between the rollback and that sender's next batch is published without the lost rows. A sender that returns no receipt shows nothing, nor does one whose folder was rolled back with the bank.
 A receipt is compared by its key for a week, and after that only by the count of rows.
+
+## Found by its tester
+
+A bank that had yet to examine its own past told the sender, and left the logging to that examination. But a copy of what a crash left is cleared of doubt by the hub's older watermark, and the sender had by then dropped its receipt.
+Three voters that were rolled back so went on with rounds. Such a bank now logs the receipt itself. A sender also dropped its receipt at a 503, and now keeps it.
