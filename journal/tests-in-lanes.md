@@ -9,12 +9,14 @@ A class is found by its source, so one that the launcher does not see fails, as 
 | Run, on 32 virtual cores of an AMD EPYC | Minutes | Tests |
 |---|--:|--:|
 | Beside other work that filled about 14 cores (06571147) | 20.0 | 2,997 |
+| Alone, in a fresh clone (1fd9c68b) | 15.2 | 3,037 |
 
-Two tests failed in that run, and both were out of date.
+Two tests failed in the first run, and both were out of date. None failed in the second, which took at most 30 GB. **It misses the aim of 15 minutes by 10 s.**
+A fifth of the cores stood idle in it, inside lanes. The whole has not run on two cores in this form.
 
 ## What bounds it
 
-I expected cluster tests mostly to wait. They do not: all tests take about 21,000 CPU seconds, which is 11 minutes of 32 cores.
+I expected cluster tests mostly to wait. They do not: all tests take about 20,000 CPU seconds, which is 10 minutes of 32 cores.
 A class with a cluster keeps two to three cores busy, mostly by starting JVMs. So lanes are as narrow as a class can fill:
 
 | Cores | For |
