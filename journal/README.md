@@ -48,6 +48,6 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md), [notes as a list](notes-are-a-list.md) |
 | Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [backups](backups.md), [the audit log](audit-log.md), [Kubernetes](kubernetes.md) |
 | Testing | [Tests in lanes](tests-in-lanes.md), [hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md), [an outside record](an-outside-record.md) |
-| Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [small batches](small-batches.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |
+| Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [small batches](small-batches.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [earlier releases' figures](earlier-figures.md) |
 
 Pages on single bugs are in [bugs/](bugs/README.md).

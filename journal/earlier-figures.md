@@ -407,3 +407,105 @@ A heap of 3 GiB is not enough for such a bank in these cases:
 - Its ids do not end in digits, as with UUIDs and hashes.
 - The round is audited or has groups, which keep whole arrays at rank 0.
 - Millions of its accounts are known only to their payers, so that their ids are sent to it in each round.
+
+## Figures of 0.5 and 0.6
+
+These stood in the manual until 0.7. Unless stated otherwise, they are medians of three runs on one virtual machine with 32 AMD EPYC cores.
+
+### The round
+
+| | 0.5.0 | 0.4.0 |
+|---|--:|--:|
+| A later round | 5.9 s | 5.4 s |
+| The first round | 7.2 s | 6.5 s |
+| CPU seconds of a later round | 97 | 99 |
+| Loading | 21.6 s | 18.4 s |
+| Peak memory of all processes | 12.0 GiB | 14.7 GiB |
+| Traffic, in bytes an account | 15.1 | 15.8 |
+| The whole of `crosscut run` | 38 s | 52 s |
+| One later round with uneven banks, merchants and UUIDs | 11.6 s | 13.6 s |
+
+The releases [ran alternately](beside-the-last-release.md). In 0.6 a round [takes under 1 s more](bugs/cost-of-the-fixes-to-0-5.md#with-all-fixes), loading a fifth more, and traffic is 1.5% higher. `run` had an independent generator's graph, on which the adjusted Rand index is 0.995, and no slow links.
+
+At ten times the size, [30 nightly rounds](bugs/thirty-large-rounds.md) of 0.6 took 34 to 50 s each. One of 0.5 needed 21 GiB.
+
+Flows added 12% to four warm rounds' CPU. In one run, `promote` and the next round took 19 s together.
+
+### When most pairs cross banks
+
+Traffic is higher where customers choose their bank freely, and it then also grows with the transfers. These are single later rounds with `--wan` and k = 200, on eight busy cores.
+
+```sh
+crosscut generate crossing --accounts 200000 --transfers 3120000 --mixing 0.15 --seed 7
+```
+
+| Further options | Pairs that cross | Bytes an account | Share of the bound |
+|---|--:|--:|--:|
+| None | 14% | 14 | 18% |
+| `--free-choice 0.85` | 87% | 33 | 43% |
+| The same, with 9,200,000 transfers | 87% | 42 | 55% |
+| `--banks 48 --zipf 1 --free-choice 1` | 92% | 59 | 58% |
+
+### The hub alone
+
+```sh
+CROSSCUT_OPTS=-Xmx34g crosscut bench hub --accounts 400000000 --nodes 5 --seed 1
+```
+
+This runs a full-size hub in one process on made-up uploads, and prints each stage's cost. It needs 18 GB in `TMPDIR`.
+One run, with 2.1 billion edges, took 927 CPU seconds, of which the solver had 383.
+
+### Ingest and look-ups
+
+```sh
+crosscut bench stream --seconds 10
+crosscut bench bulk --accounts 1000000
+crosscut feed DIR --accounts 4000000 --transfers 300000000 --only bank0 --transaction-ids --day 2027-01-07
+```
+
+The first sends 60,000 transfers and 200 look-ups a second to the stand-in. The second loads a file without ids into one bank with three voters.
+The third streams rows with ids, and ran once, on four cores with its bank's only voter, while [a script](table-of-names.md#the-thread-that-applies) kept most ids out of the page cache. The first two last ran at commits `434e2426` and `6d63e4b0`.
+
+| Command | Measure | Result |
+|---|---|--:|
+| `stream` | Acknowledgment between rounds, p99 | 13 ms |
+| `stream` | Acknowledgment during rounds, p99 | 17 ms |
+| `stream` | Look-up during rounds, p99 | 9 ms |
+| `stream` | The slowest acknowledgment when a leader dies | 1.2 s |
+| `bulk` | Transfers a second | 430,000 |
+| `feed` | Owned transfers a second, beside their mirrors | 455,000 |
+| `feed --rate 13400` | Acknowledgment afterwards, p99 of each 10 s but the first | 11 to 23 ms |
+
+### Thirty nights
+
+```sh
+crosscut bench nights --accounts 200000 --k 100 --nodes 3
+```
+
+This runs 30 nights with a window of seven days, and replaces 5% of the accounts each night.
+Once the window is full, a round's time, a voter's account ids and its open files [stay level](ids-that-leave.md#thirty-nights).
+
+### Topics and formats
+
+Each figure is of one run, start included, with all processes on three busy cores.
+
+| `consume --once` of 0.5 over TLS, into three voters. It now takes about 40% more CPU time. | Records | Records a second |
+|---|--:|--:|
+| JSON with ids, one partition | 3,000,000 | 80,000 |
+| JSON with ids, six partitions | 3,000,000 | 93,000 |
+| CSV without ids, six partitions | 3,000,000 | 172,000 |
+| JSON, of which the bank refuses 1% | 200,000 | 7,400 |
+
+For a million transfers with ids that a lone voter already has, `ingest` takes 7.5 s from CSV, 8.5 s from Parquet, and 10.5 s from ISO 20022.
+
+## The stand-in in 0.7, beside 0.6
+
+`crosscut bench round --nights 1 --seed 6421`, 6ddab9b1 and 1da92b30 in turn. The host made 0.6's first two runs wait most, so only the third pair is even. At this size repairs were rare, and little was to be gained.
+
+| | 0.6 | 0.7 |
+|---|--:|--:|
+| Loading, s | 32.2, 40.5, 26.0 | 30.1, 28.8, 27.5 |
+| First round, s | 13.0, 8.5, 7.8 | 8.0, 7.9, 7.2 |
+| Later round, s | 8.4, 7.2, 6.7 | 6.5, 6.2, 6.0 |
+| Its CPU s | 116, 106, 102 | 107, 102, 98 |
+| Its bytes an account | 15.3 | 15.5 |
