@@ -48,3 +48,69 @@ Acknowledgments took 6 ms as a rule, 75 ms at the 99th percentile, and 1.3 s at 
 
 Faults are now mended in place and sent as patches. One full-size bank, alone in a process, needs one patch of a dozen pairs, but small runs hid 0.6's repairs too.
 So, on the same machines, graph and links: does any bank still upload twice, what do measuring and repairs cost, and where is the bottleneck now? No smaller cluster has the real sizes at both ends of the links.
+
+## Release 0.7 (808ca2f2): 364 s at best for a later round, and 546 at worst
+
+**No bank uploaded twice.** Three of 45 samples needed a patch. Measuring fell from 614 CPU seconds a bank to 86. A patched bank took 96 to 150, the last on a starved machine, and the hub applied a patch in 0.3 s.
+**The bottleneck is now the one voter that computes at the slowest bank, and after it the search for flows.**
+
+| Round | Commit | Seconds | CPU s | Bytes an account | Patches | Most withheld from a bank's computing voter | Flows ended after the rings by | Acknowledgments in ms: typical, 99%, worst |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| The first | 37950653 | 319 | 11,400 | 20.3 | 0 | 5% | 25 s | 8, 82, 357 |
+| Later | 37950653 | 481 | 11,100 | 20.5 | 1 | 19% | 80 s | 9, 75, 850 |
+| The first after a restart | 808ca2f2 | 316 | 10,200 | 20.5 | 0 | 13% | 26 s | 13, 66, 429 |
+| Later | 808ca2f2 | 546 | 11,700 | 20.6 | 2 | 29% | 91 s | 15, 112, 1,204 |
+| Later | 808ca2f2 | **364** | 10,300 | 20.6 | 0 | 17% | 56 s | 17, 188, 4,753 |
+
+All five had exact cuts. The last was scored: a Rand index of 0.9992, and all 200 rings. No fault was tried. In the second round, stacks of the hub's engine were sampled during the wait for flows.
+
+**These virtual machines were less steady than 0.6's**, whose hosts withheld 1 to 2% of the cores. Here it was 6 to 9%, and it moved: one voter lost nothing in the third round and 29% in the fourth.
+Six starved machines were replaced by empty ones, two before the first round and four before the third. Each copied its bank's 8 GB or more in about two to three minutes.
+Before the last round, the fourth's starved voter was restarted, so that its bank chose another. Neither remedy gave a later round on steady machines, so **no figure shows one**. Congestion control was BBR, as before.
+
+The tables are of the last round, which is 9.3 times the limit.
+
+| Phase ends, in seconds from the request | Half | 90% | Last | CPU s a machine | Why the last was last |
+|---|--:|--:|--:|--:|---|
+| Banks read and sort | 57 | 72 | 80 | 160 | A slower machine: its host withheld 17% of its cores |
+| They align | 90 | 91 | 94 | 10 | Waiting for that bank |
+| Resistances | 118 | 122 | 126 | 86 | A fifth more CPU, in an engine's first round |
+| Draw, and most of the upload | 173 | 178 | 185 | 129 | The slower machine |
+| Measurement, with no repair | 203 | 209 | 222 | 86 | The same |
+| The hub has merged, and found the components | 222 | 222 | 222 | 128 | Waiting for the last page, which came at 202 |
+| Table of labels; flows go on until the labels come | 223 | 228 | 246 | 108 | The slower machine |
+| The hub solves and sends labels | 256 | 256 | 256 | 82 | Its ranks keep step |
+| Banks refine, beside flows | 280 | 286 | 298 | 79 | The slower machine |
+| Sums and rings | 308 | 308 | 308 | 19 | Waiting for that bank |
+| **The rest of the flows**, and publication | 363 | 363 | 364 | 44 | That bank's search until 332, all banks' relays until 352, the hub's join until 361 |
+
+| Cores, until 209 s | Computing | The node itself | Sending | Disk | Withheld by the host | Idle | Waiting for |
+|---|--:|--:|--:|--:|--:|--:|---|
+| The 9 bank voters that compute | 58% | 8% | 2% | 1% | 5% | 23% | The slowest bank's alignment and support |
+| The other 18 | 1% | 6% | 2% | 1% | 12% | 75% | Work, of which they get none |
+| The hub's 5 | 12% | 4% | 2% | 0% | 4% | 76% | Uploads |
+
+The round cost 6,600 CPU seconds in the banks' engines, 2,400 in their nodes and 1,300 at the hub. With no round, the banks' nodes used 4.3 cores for the live feed, and in this round 6.7.
+A bank sent the hub 0.8 GB, which is 32 s of its link. A computing voter's engine peaked at 10.3 GiB, and it read 22 to 39 GB from disk.
+
+**Acknowledgments were slower than under 0.6.** The typical one rose at the restart, where the build, four machines and the places of two feeders all changed. The cause was not isolated.
+Once a voter was judged slow to answer, and a spare ran beside it for 5 s.
+
+**What follows from it, in order.**
+
+1. One voter does a bank's 730 CPU seconds, which is three minutes of its four cores, while two stand idle. [The divided bank](divided-bank.md) is the design against that.
+2. **One starved voter sets the round's time, and nothing moves its work.** In the fourth round the hub waited for it alone for 143 s, while that bank's other follower had its cores.
+   A rehearsal cannot choose for this: that voter had rehearsed fastest. A divided bank has twice the voters that can be slow, so it must take over a slow range, and not only a dead one.
+3. **Flows ended every round**, by 25 to 91 s. They begin after the measurement, share the cores with the refinement, and then all banks wait for the slowest before they relay. They need only the cut, so an idle voter could search from the request on.
+   Joining them on all of the hub's cores (60dd03b0) shortened that step from about 19 s to 13 and 9, by the hub's CPU use in single rounds.
+4. From the last page to its labels the hub takes 54 s, of which rows and components are 20 and `regions` 16. That alone is over the limit. [The close](the-close.md) has the options.
+5. In all three later rounds the hub's `refine` ended about a second after the slowest bank's table of labels, once after 23 s in place of 2. It seems to wait there for the earlier labels, which could leave before the table is made.
+
+### The timeline's first trial at this size
+
+`crosscut timeline` was compared with the nodes' logs and with counters sampled outside the product. The stages' ends agreed, apart from the 2 s that the command takes to start, and the last round's CPU seconds to 1%. It named the starved voter in each later round.
+
+- Of nine machines, its 90% is always the last, so that column shows no tail. The table above takes the eighth.
+- It counts what a host withholds as `other programs`.
+- The spare that was dismissed left `names` as "not finished at bank4", in a published round.
+- Its limit was 43.5 to 45.5 s, since it takes the real upload at the slowest link's best rate. Twice it had no rate for some banks.
