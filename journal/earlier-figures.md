@@ -1,4 +1,4 @@
-# Figures of release 0.2.0
+# Figures of earlier releases
 
 What release 0.2.0 measured, and which targets it missed, as a mark for later work. "Today" and "projected" mean that
 release. [Speed](speed.md), [latency](latency.md) and [rounds on separate machines](scale.md) have the single runs behind
