@@ -18,10 +18,20 @@ public final class Accounts {
 
   private final Dictionary dictionary;
   private final Extent extent;
+  private final long numbering;
 
   Accounts(Dictionary dictionary, Extent extent) {
     this.dictionary = dictionary;
     this.extent = extent;
+    numbering = dictionary.numbering();
+  }
+
+  /**
+   * The same at every voter. Until it changes, which only a sweep does, each number keeps its
+   * account.
+   */
+  public long numbering() {
+    return numbering;
   }
 
   /** All numbers are below this. */

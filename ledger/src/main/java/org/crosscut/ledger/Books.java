@@ -64,6 +64,7 @@ public final class Books implements AutoCloseable {
   private final Dictionary dictionary;
   private final AccountsInUse inUse;
   private final PairStore pairs;
+  private final Pins pins;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private final Decimal negative = new Decimal();
 
@@ -76,6 +77,7 @@ public final class Books implements AutoCloseable {
             scratch, (int) Math.min(RECENT_IDS_A_ROW * (long) memtableRows, affordableIds));
     inUse = new AccountsInUse(scratch);
     pairs = new PairStore(scratch, memtableRows);
+    pins = new Pins(window, pairs, scratch);
   }
 
   /** What stands for a payer's id in its mirrors. The payer's bank can compute it too. */
@@ -217,6 +219,7 @@ public final class Books implements AutoCloseable {
 
   /** Forgets the accounts that nothing refers to, and the ids of all at those banks. */
   void sweep(BitSet leftBanks) {
+    pins.endAll();
     dictionary.sweep(inUse.collect(), leftBanks);
   }
 
@@ -234,6 +237,7 @@ public final class Books implements AutoCloseable {
   public void addOwnedSum(int bin, int payer, int payee, Decimal sum, long tally) {
     if (payer != payee) {
       add(bin, Shards.partition(Shards.OWNED, payer), Shards.key(payer, payee), sum, tally);
+      if (!isErased(bin)) pins.add(bin, payer, payee, sum, tally);
     }
   }
 
@@ -308,13 +312,17 @@ public final class Books implements AutoCloseable {
       Window.View view = window.cut(round, position, stamp, windowDays, clocks);
       pairs.keep(bins.storage(), window.lastJoined());
       pairs.pin(round, view.bins());
-      cuts.put(round, new Cut(round, position, view, totals, accounts(), pairs));
+      cuts.put(round, new Cut(round, position, view, totals, accounts(), pairs, pins.endOfTail()));
     }
+  }
+
+  Pins pins() {
+    return pins;
   }
 
   /** Any thread may ask. */
   public @Nullable Snapshot snapshot(long round) {
-    return cuts.get(round);
+    return round < 0 ? pins.snapshot(round) : cuts.get(round);
   }
 
   /** In ascending order. Any thread may ask. */
@@ -385,6 +393,7 @@ public final class Books implements AutoCloseable {
   /** Deletes no file. */
   @Override
   public void close() {
+    pins.close();
     pairs.close();
     dictionary.close();
     inUse.close();

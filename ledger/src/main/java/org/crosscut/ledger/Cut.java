@@ -12,6 +12,7 @@ import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Sums;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot whose sums the store has pinned under its round's number. In a checkpoint:
@@ -28,6 +29,7 @@ final class Cut implements Snapshot {
   private final List<PeerTotals> totals;
   private final Accounts accounts;
   private final PairStore pairs;
+  private final TailWriter.@Nullable End tail;
   private final long layout = new SecureRandom().nextLong();
   private long pairsEstimate = -1;
 
@@ -37,7 +39,9 @@ final class Cut implements Snapshot {
       Window.View view,
       List<PeerTotals> totals,
       Accounts accounts,
-      PairStore pairs) {
+      PairStore pairs,
+      TailWriter.@Nullable End tail) {
+    this.tail = tail;
     this.round = round;
     this.position = position;
     this.view = view;
@@ -59,7 +63,8 @@ final class Cut implements Snapshot {
             BinMap.read(in)),
         PeerTotals.read(in),
         new Accounts(dictionary, dictionary.extent().at(in.readVarInt())),
-        pairs);
+        pairs,
+        null);
   }
 
   void write(ByteWriter out) {
@@ -141,6 +146,13 @@ final class Cut implements Snapshot {
     } catch (IOException someAreOnlyInMemory) {
       return new byte[0];
     }
+  }
+
+  @Override
+  public byte[] tailSince(byte[] mark) {
+    return tail == null
+        ? new byte[0]
+        : tail.since(Mark.read(new ByteReader(mark)), view.bins().seen());
   }
 
   @Override

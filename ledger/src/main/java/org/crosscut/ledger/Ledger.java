@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Ledger implements AutoCloseable {
       Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 2048), 1 << 12, 1 << 18);
 
   private final Path scratchFolder;
+  private final Path tailFolder;
   private final Members configured;
   private final int memtableRows;
   private final Stamper stamper;
@@ -62,6 +65,7 @@ public final class Ledger implements AutoCloseable {
   Ledger(Path folder, List<String> banks, int bank, int memtableRows, Stamper stamper) {
     this.stamper = stamper;
     this.scratchFolder = folder.resolve("ledger-scratch");
+    this.tailFolder = folder.resolve("ledger-tail");
     this.configured = new Members(banks, bank);
 
     this.memtableRows = memtableRows;
@@ -236,7 +240,45 @@ public final class Ledger implements AutoCloseable {
     stamper.cut();
   }
 
-  /** The round's snapshot; {@link Aborted} if it is not cut yet or has been released. */
+  /**
+   * Holds the present state for this voter alone, and keeps the {@link Tail} from here on.
+   *
+   * @param windowDays that of the next cuts
+   */
+  public synchronized Pin pin(int windowDays) {
+    LedgerState now = state;
+    return now.books
+        .pins()
+        .pin(
+            tailFolder,
+            now.watermark.position(),
+            stamp().dateMillis(),
+            windowDays,
+            now.peers.totals(),
+            now.books.accounts());
+  }
+
+  /**
+   * How many rows have been added or taken out since a {@link Pin#mark}; or none, if a cut that was
+   * made now would have no tail from there.
+   */
+  public synchronized OptionalLong postingsSince(byte[] mark, int windowDays) {
+    return state.books.pins().postingsSince(mark, stamp().dateMillis(), windowDays);
+  }
+
+  /** No earlier mark will be asked for again. */
+  public synchronized void dropTailBefore(byte[] mark) {
+    state.books.pins().dropTailBefore(mark);
+  }
+
+  /** As of the last applied entry. See {@link Accounts#numbering}. */
+  public synchronized long numbering() {
+    return state.books.accounts().numbering();
+  }
+
+  /**
+   * That of a round or a {@link Pin}; {@link Aborted} if it is not cut yet or has been released.
+   */
   public Snapshot snapshot(long round) {
     Snapshot snapshot = state.books.snapshot(round);
     if (snapshot == null) {
@@ -339,6 +381,7 @@ public final class Ledger implements AutoCloseable {
       stamper.applied(state.books.ages().provenUpTo(), state.books.ages().provenUpTo());
       replaced.close();
       scratch.deleteOthers();
+      Disk.deleteTree(tailFolder);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore the ledger from " + folder, e);
     }

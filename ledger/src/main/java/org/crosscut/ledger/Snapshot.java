@@ -43,6 +43,12 @@ public interface Snapshot extends ShardSource {
   /** The list for {@link CutFiles} on this machine, or nothing if the disk lacks some sums. */
   byte[] files();
 
+  /**
+   * The list for a {@link Tail} on this machine, from an earlier {@link Pin#mark} up to this cut.
+   * It is empty if this voter lacks any of it, or the window has not gone as the pin expected.
+   */
+  byte[] tailSince(byte[] mark);
+
   /** One {@link NamePage} of the accounts. This too costs the voter only a copy. */
   byte[] namePage(int page);
 

@@ -143,8 +143,33 @@ final class Window {
     long nowMillis = reading == null ? dates.provenNow() : reading.millis();
     long today = reading == null ? day(nowMillis) : today(reading);
     int firstDay = Math.clamp(today - days, Bins.UNDATED, Integer.MAX_VALUE);
-    leaveOutDated(firstDay, days, out);
-    return view(leaveOutUndated(nowMillis, days, out), firstDay, today, out);
+    leaveOutDated(firstDay, days, out, true);
+    return view(leaveOutUndated(nowMillis, days, out, true), firstDay, today, out);
+  }
+
+  /** The bins that a cut at that date would see, if the clocks are right. It changes nothing. */
+  BitSet expected(long nowMillis, int days) {
+    BitSet out = new BitSet();
+    if (days > 0) {
+      leaveOutDated(day(nowMillis) - days, days, out, false);
+      leaveOutUndated(nowMillis, days, out, false);
+    }
+    BitSet seen = new BitSet();
+    bins.kept().forEach(bin -> seen.set(bin.number, !out.get(bin.number)));
+    return seen;
+  }
+
+  BitSet allBut(BitSet some) {
+    BitSet others = (BitSet) some.clone();
+    others.flip(0, bins.size());
+    return others;
+  }
+
+  /** What a {@link Pin} sees of those bins: each under its own number, and not its day. */
+  View viewOf(BitSet some, long nowMillis) {
+    View all = view(erasedBefore, Bins.UNDATED, day(nowMillis), allBut(some));
+    BinMap numbers = BinMap.of(bins.size(), bin -> some.get(bin) ? bin : BinMap.LEFT_OUT);
+    return new View(all.start, all.firstDay, all.newestDay, all.transfers, all.amount, numbers);
   }
 
   /** Days in the future do not count, so that no schedule of payments folds the present. */
@@ -176,10 +201,10 @@ final class Window {
         .reduce(day(reading.millis()), Math::max);
   }
 
-  private void leaveOutDated(int firstDay, int days, BitSet out) {
+  private void leaveOutDated(long firstDay, int days, BitSet out, boolean erases) {
     for (List<Bin> group : bins.groups()) {
       if (group.stream().allMatch(bin -> bin.isDated() && bin.day < firstDay)) {
-        leaveOut(group, group.stream().allMatch(bin -> hasSurelyStayed(bin, days)), out);
+        leaveOut(group, erases && group.stream().allMatch(bin -> hasSurelyStayed(bin, days)), out);
       }
     }
   }
@@ -196,7 +221,7 @@ final class Window {
   }
 
   /** They leave in the log's order. Returns the first position that stays. */
-  private long leaveOutUndated(long nowMillis, int days, BitSet out) {
+  private long leaveOutUndated(long nowMillis, int days, BitSet out, boolean erases) {
     long provenOld = ages.olderThan(days * DAY_MILLIS);
     long start = erasedBefore;
     List<Bin> passed = new ArrayList<>();
@@ -217,8 +242,8 @@ final class Window {
       passed.addAll(group);
       if (epoch.dated() <= publishedPosition && (surelyOld || oldByDate)) {
         start = newest.last() + 1;
-        erasedBefore = surelyOld ? start : erasedBefore;
-        leaveOut(passed, surelyOld, out);
+        erasedBefore = erases && surelyOld ? start : erasedBefore;
+        leaveOut(passed, erases && surelyOld, out);
         passed.clear();
       } else if (epoch.ownsRows()) {
         break;

@@ -21,6 +21,9 @@ import java.util.function.Predicate;
 import org.crosscut.base.Weighting;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.Run;
+import org.crosscut.ledger.store.Sums;
+import org.crosscut.ledger.store.Tally;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,8 +76,17 @@ class BooksModelTest {
   private boolean windowed = true;
   private int foldedRows;
 
+  /** The last pin's mark, and its settled sums. */
+  private byte[] mark = {};
+
+  private final Map<Pair, Ring.Sum> settled = new HashMap<>();
+  private int foldedCuts;
+
+  private Path folder;
+
   @BeforeEach
-  void open(@TempDir Path folder) throws IOException {
+  void open(@TempDir Path temporary) throws IOException {
+    folder = temporary;
     bank = new Bookkeeper(folder, 17);
   }
 
@@ -88,7 +100,10 @@ class BooksModelTest {
         if (day % 15 == 0) {
           window = (day / 15 + seed) % 3 == 0 ? 3 + random.nextInt(8) : random.nextInt(2) * 60;
         }
-        for (int batches = random.nextInt(3); batches >= 0; batches--) batch();
+        for (int batches = random.nextInt(3); batches >= 0; batches--) {
+          if (mark.length == 0 || (day + batches) % 4 == 0) pin(window, day % 8 < 4);
+          batch();
+        }
         bank.pass(DAY / 4);
         if (random.nextInt(5) > 0) cut(day < 20 && seed % 2 == 0 ? 0 : window);
         if (random.nextInt(10) == 0) bank.restart();
@@ -100,6 +115,56 @@ class BooksModelTest {
       }
     }
     assertTrue(!erased.isEmpty() && (foldedRows > 0 || seed % 2 == 1), "too tame");
+    assertTrue(foldedCuts >= 10, foldedCuts + " cuts had a tail");
+  }
+
+  /** One that is {@code late} takes the next day to begin soon, and so sets its leavers aside. */
+  private void pin(int window, boolean late) throws IOException {
+    long now = late ? (bank.today() + 1) * DAY - 1 : bank.nowMillis;
+    Books books = bank.books;
+    try (Pin pin =
+        books
+            .pins()
+            .pin(
+                folder.resolve("tails"), bank.position, now, window, List.of(), books.accounts())) {
+      mark = pin.mark();
+      settled.clear();
+      for (int shard = 0; shard < SHARDS_USED; shard++)
+        readOwned(pin.settled().shard(shard), settled);
+      Tail.setAside(
+          mark, folder.resolve("aside"), pin.leaving().stream().toArray(ShardSource[]::new));
+      books.pins().dropTailBefore(mark);
+    }
+  }
+
+  private static void readOwned(Shard shard, Map<Pair, Ring.Sum> into) {
+    for (Sums sums = shard.sums(); sums.next(); ) {
+      Pair pair = new Pair(Kind.OWNED, shard.account(Run.major(sums.key())), Run.minor(sums.key()));
+      into.put(pair, new Ring.Sum(sums.amount().toBigDecimal(), sums.payments()));
+    }
+  }
+
+  /** Wherever a cut offers a tail, the pin and that tail are the cut. */
+  private void checkTail(Snapshot cut) {
+    byte[] list = cut.tailSince(mark);
+    if (list.length == 0) return;
+    foldedCuts++;
+    Map<Pair, Ring.Sum> folded = new HashMap<>(settled);
+    Tail tail = new Tail(list, folder.resolve("aside"));
+    for (int part = 0; part < tail.parts(); part++) {
+      tail.read(
+          part,
+          (payer, payee, sum, tally) ->
+              folded.merge(
+                  new Pair(Kind.OWNED, payer, payee),
+                  new Ring.Sum(sum.toBigDecimal(), Tally.payments(tally)),
+                  Ring.Sum::plus));
+    }
+    Map<Pair, Ring.Sum> fresh = new HashMap<>();
+    for (int shard = 0; shard < SHARDS_USED; shard++) readOwned(cut.shard(shard), fresh);
+    fresh.values().removeIf(Ring.Sum.ZERO::equals);
+    folded.values().removeIf(Ring.Sum.ZERO::equals);
+    assertEquals(fresh, folded);
   }
 
   private void batch() {
@@ -239,6 +304,7 @@ class BooksModelTest {
   }
 
   private void check(Snapshot cut, Expected expected) {
+    checkTail(cut);
     assertEquals(expected.transfers, cut.transfers());
     assertEquals(0, expected.amount.compareTo(cut.amount()));
     Map<OnDay, Ring.Sum> byDay = new HashMap<>();

@@ -56,6 +56,11 @@ final class VoterCalls implements Voters, AutoCloseable {
   }
 
   @Override
+  public byte[] tailSince(byte[] mark) {
+    return read(0, request(VoterService.TAIL, 0).writeBytes(mark));
+  }
+
+  @Override
   public byte[] namePage(int page) {
     return read(page, request(VoterService.NAMES, page));
   }

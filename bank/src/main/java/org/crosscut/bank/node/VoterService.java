@@ -22,6 +22,7 @@ import org.crosscut.site.node.Node;
  * bank.read    round:varint kind:u8 number:varint Rest
  * Rest       = table:string parts:varint     for an excerpt
  *            | request:bytes                 for sums
+ *            | mark:bytes                    for a tail
  *            | most:varint                   for heads
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
@@ -37,6 +38,7 @@ final class VoterService {
   static final int FILE = 3;
   static final int HEADS = 4;
   static final int CUT_FILES = 5;
+  static final int TAIL = 6;
 
   /** What a reply is taken to need while it is being made. */
   private static final long REPLY_BYTES = 4 << 20;
@@ -108,6 +110,7 @@ final class VoterService {
         case HEADS ->
             Segments.write(new ByteWriter(), snapshot.heads(number, in.readVarInt())).toArray();
         case CUT_FILES -> isOwnRank ? snapshot.files() : new byte[0];
+        case TAIL -> isOwnRank ? snapshot.tailSince(in.readBytes()) : new byte[0];
         case NAMES -> snapshot.namePage(number);
         default -> throw new IllegalArgumentException("no read is of kind " + kind);
       };

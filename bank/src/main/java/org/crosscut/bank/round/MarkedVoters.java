@@ -64,6 +64,11 @@ final class MarkedVoters implements Voters {
   }
 
   @Override
+  public byte[] tailSince(byte[] mark) {
+    return voters.tailSince(mark);
+  }
+
+  @Override
   public byte[] namePage(int page) {
     return voters.namePage(page);
   }

@@ -10,6 +10,11 @@ public interface Voters extends ShardSource {
   /** As {@link Snapshot#namePage}. */
   byte[] namePage(int page);
 
+  /** As {@link Snapshot#tailSince}, at this machine's voter. It is empty where there is none. */
+  default byte[] tailSince(byte[] mark) {
+    return new byte[0];
+  }
+
   /** As {@link LabelTable#excerpt}, of the stored table with this name. */
   byte[] excerpt(String table, int part, int parts);
 

@@ -34,6 +34,13 @@ public final class BinMap {
     return bin < numbers.length ? numbers[bin] : bin;
   }
 
+  /** Of the bins that it knows, those that are not left out. */
+  public BitSet seen() {
+    BitSet seen = new BitSet();
+    for (int bin = 0; bin < numbers.length; bin++) seen.set(bin, numbers[bin] != LEFT_OUT);
+    return seen;
+  }
+
   BitSet numbersOf(BitSet bins) {
     BitSet mapped = new BitSet();
     bins.stream().map(this::numberOf).filter(number -> number != LEFT_OUT).forEach(mapped::set);

@@ -234,6 +234,13 @@ public final class Dictionary implements AutoCloseable {
     return prefixes.has(prefix);
   }
 
+  /**
+   * It changes with every sweep, and is the same wherever the same records were added and swept.
+   */
+  public long numbering() {
+    return prefixes.ofLastSweep();
+  }
+
   /** A copy of a record. */
   public byte[] get(int number) {
     return read(() -> pages.all()[number >>> Page.RECORD_BITS].get(Lookup.place(number)));

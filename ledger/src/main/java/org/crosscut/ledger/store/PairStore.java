@@ -60,7 +60,7 @@ public final class PairStore implements AutoCloseable {
 
   // Guarded by this, which is never held during I/O.
   private final TreeMap<Long, List<Segment>> shelves = new TreeMap<>();
-  private final Map<Long, List<Segment>> pins = new TreeMap<>();
+  private final TreeMap<Long, List<Segment>> pins = new TreeMap<>();
   private final Set<Segment> undeleted = new HashSet<>();
   private BinMap kept = BinMap.NONE;
 
@@ -106,7 +106,7 @@ public final class PairStore implements AutoCloseable {
     merger.wake();
   }
 
-  /** Holds the segments in which the map sees anything. */
+  /** Holds the segments in which the map sees anything. No checkpoint has a negative id. */
   public void pin(long id, BinMap visible) {
     sealAll();
     synchronized (this) {
@@ -192,9 +192,9 @@ public final class PairStore implements AutoCloseable {
       ByteWriter lists = new ByteWriter();
       List<Segment> used;
       synchronized (this) {
-        used = List.copyOf(inUse());
+        used = List.copyOf(inUse(pins.tailMap(0L)));
         writeLists(shelves, used, lists);
-        writeLists(pins, used, lists);
+        writeLists(pins.tailMap(0L), used, lists);
       }
       manifest.writeVarInt(used.size());
       for (Segment segment : used) {
@@ -322,7 +322,7 @@ public final class PairStore implements AutoCloseable {
     synchronized (checkpointing) {
       synchronized (this) {
         unused = new HashSet<>(undeleted);
-        unused.removeAll(inUse());
+        unused.removeAll(inUse(pins));
         undeleted.removeAll(unused);
       }
     }
@@ -332,9 +332,9 @@ public final class PairStore implements AutoCloseable {
     }
   }
 
-  private Set<Segment> inUse() {
+  private Set<Segment> inUse(Map<Long, List<Segment>> held) {
     Set<Segment> used = new LinkedHashSet<>();
-    Stream.concat(shelves.values().stream(), pins.values().stream()).forEach(used::addAll);
+    Stream.concat(shelves.values().stream(), held.values().stream()).forEach(used::addAll);
     return used;
   }
 

@@ -44,6 +44,11 @@ final class Prefixes {
     return all[all.length - 1];
   }
 
+  /** It changes with every sweep, and with nothing else. */
+  long ofLastSweep() {
+    return marks[0].digest();
+  }
+
   boolean has(Prefix prefix) {
     return prefix.equals(Prefix.EMPTY) || Arrays.asList(marks).lastIndexOf(prefix) >= 0;
   }

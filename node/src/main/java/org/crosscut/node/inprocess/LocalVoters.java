@@ -17,6 +17,11 @@ public record LocalVoters(
   }
 
   @Override
+  public byte[] tailSince(byte[] mark) {
+    return snapshot.tailSince(mark);
+  }
+
+  @Override
   public byte[] namePage(int page) {
     return snapshot.namePage(page);
   }
