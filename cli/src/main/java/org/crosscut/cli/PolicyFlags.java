@@ -74,7 +74,23 @@ final class PolicyFlags {
           "Whether the banks search for flows, and so tell each other scores of payments. Default: yes, but no after an upgrade.")
   private @Nullable Boolean flows;
 
+  @Option(
+      names = "--traces",
+      negatable = true,
+      description =
+          "Whether the banks trace stolen money, and so tell each other which payments are in a trace. Default: yes, but no after an upgrade.")
+  private @Nullable Boolean traces;
+
+  @Option(
+      names = "--traces-a-day",
+      paramLabel = "N",
+      description = "How many traces each bank may start in a day. Default: 1000.")
+  private @Nullable Integer tracesADay;
+
   Policy applyTo(Policy old) {
+    if (tracesADay != null && tracesADay < 0) {
+      throw new Failure("--traces-a-day cannot be negative, got " + tracesADay + ".");
+    }
     if (keep != null && keep < 1) {
       throw new Failure("--keep must be at least 1, got " + keep + ".");
     }
@@ -85,7 +101,9 @@ final class PolicyFlags {
         noSchedule ? null : schedule(old.schedule()),
         old.largeRoundAccounts(),
         takeoverAfter == null ? old.takeoverAfter() : takeoverAfter.toString(),
-        requireNonNullElse(flows, old.searchesFlows()));
+        requireNonNullElse(flows, old.searchesFlows()),
+        requireNonNullElse(traces, old.followsTraces()),
+        tracesADay == null ? old.tracesADay() : tracesADay);
   }
 
   private @Nullable String window(@Nullable String old) {

@@ -94,8 +94,18 @@ public record Manifest(
    * Traffic between sites during the round.
    *
    * @param observed the link process's own count, which only {@code export} can add
+   * @param traces the part of the total that traces sent before the round, and so is not observed
    */
-  public record Bytes(long total, @Nullable Long observed, long bound, Map<String, Long> sentBy) {}
+  public record Bytes(
+      long total,
+      @Nullable Long observed,
+      long bound,
+      Map<String, Long> sentBy,
+      @Nullable Long traces) {
+    public long duringRound() {
+      return traces == null ? total : total - traces;
+    }
+  }
 
   /**
    * Wall time.

@@ -126,6 +126,11 @@ public record NodeConfig(
    *     among accounts in ordinary use. A new cluster does. A file from before 0.5 does not say,
    *     which means no, since banks then tell each other scores of payments: turn it on once the
    *     bank accepts that (docs/flows.md, journal/flows.md).
+   * @param traces at a bank, whether it takes part in traces, which follow stolen money from bank
+   *     to bank. A new cluster does. A file from before 0.7 does not say, which means no, since the
+   *     payee's bank then learns that a payment is suspect: turn it on once the bank accepts that
+   *     (docs/traces.md, journal/traces.md). No is kept as absent, so that 0.6 can read the file.
+   * @param tracesADay at a bank, how many traces its analysts may start in a day; 1,000 by default
    */
   public record Policy(
       int keptClusterings,
@@ -134,7 +139,10 @@ public record NodeConfig(
       @Nullable Schedule schedule,
       @Nullable Long largeRoundAccounts,
       @Nullable String takeoverAfter,
-      @Nullable Boolean flows) {
+      @Nullable Boolean flows,
+      @Nullable Boolean traces,
+      @Nullable Integer tracesADay) {
+    private static final int TRACES_A_DAY = 1000;
     private static final Duration TAKEOVER_AFTER = Duration.ofMinutes(5);
     private static final long LARGE_ROUND_ACCOUNTS = 20_000_000;
 
@@ -145,7 +153,7 @@ public record NodeConfig(
         Weighting weights,
         @Nullable String window,
         @Nullable Schedule schedule) {
-      this(keptClusterings, weights, window, schedule, null, null, true);
+      this(keptClusterings, weights, window, schedule, null, null, true, true, null);
     }
 
     /** {@link Long#MAX_VALUE} for never. */
@@ -156,6 +164,14 @@ public record NodeConfig(
 
     public boolean searchesFlows() {
       return Boolean.TRUE.equals(flows);
+    }
+
+    public boolean followsTraces() {
+      return traces != null;
+    }
+
+    public int traceQuota() {
+      return Objects.requireNonNullElse(tracesADay, TRACES_A_DAY);
     }
 
     public boolean callsLarge(long accounts) {
@@ -169,6 +185,10 @@ public record NodeConfig(
 
     public Policy {
       flows = Boolean.TRUE.equals(flows);
+      traces = Boolean.TRUE.equals(traces) ? true : null;
+      if (tracesADay != null && tracesADay < 0) {
+        throw new IllegalArgumentException("traces_a_day cannot be negative");
+      }
       if (window != null && !window.matches("P[1-9]\\d{0,4}D")) {
         throw new IllegalArgumentException(
             "window must be whole days, such as P30D, got " + window);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ExportTest {
   @Test
   void theRoundsLastFiguresComeFromAnyBankThatHasThem() {
-    Manifest.Bytes bytes = new Manifest.Bytes(1, null, 9, Map.of());
+    Manifest.Bytes bytes = new Manifest.Bytes(1, null, 9, Map.of(), null);
     Manifest.Seconds seconds = new Manifest.Seconds(1, Map.of());
     Manifest early =
         new Manifest(
@@ -33,7 +33,8 @@ class ExportTest {
             seconds,
             Instant.EPOCH,
             null);
-    Manifest done = early.finished(new Manifest.Bytes(2, null, 9, Map.of()), seconds, Instant.MAX);
+    Manifest done =
+        early.finished(new Manifest.Bytes(2, null, 9, Map.of(), null), seconds, Instant.MAX);
     assertEquals(done, Export.withFigures(early, List.of(early, done.withStale(false))));
     assertEquals(early, Export.withFigures(early, List.of(early)));
   }

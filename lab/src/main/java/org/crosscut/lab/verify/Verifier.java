@@ -145,9 +145,10 @@ public final class Verifier {
     if (observed == null) {
       report.skip("meter", "only a local cluster has a link process to count bytes");
     } else {
-      report.figure("meter_ratio", (double) stated / observed);
-      boolean agree = Math.abs(stated - observed) <= METER_TOLERANCE * observed + overhead;
-      report.check("meter", agree, "%d bytes stated, %d on the links", stated, observed);
+      long during = manifest.bytes().duringRound();
+      report.figure("meter_ratio", (double) during / observed);
+      boolean agree = Math.abs(during - observed) <= METER_TOLERANCE * observed + overhead;
+      report.check("meter", agree, "%d bytes stated, %d on the links", during, observed);
     }
     double n = whole.vertices().count();
     long sent = Math.max(stated, observed == null ? 0 : observed);

@@ -44,7 +44,7 @@ class LargeRoundTest {
   static void start(@TempDir Path folder) {
     hosts = new HostFaults(folder);
     Dataset dataset = Scene.payments(3000, 2);
-    Policy allLarge = new Policy(7, Weighting.AMOUNT, null, null, 1L, null, true);
+    Policy allLarge = new Policy(7, Weighting.AMOUNT, null, null, 1L, null, true, true, null);
     scene =
         new Scene(
             new ClusterSpec(

@@ -27,11 +27,12 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>A courier's message is one record however it was chunked, so a search cannot miss text that
- * straddles two chunks. Signals have the topic {@link #SIGNAL} and the gateway's own packets {@link
- * #GATEWAY}, both with round and attempt 0.
+ * straddles two chunks. Signals have the topic {@link #SIGNAL}, posts {@link #POST} and the
+ * gateway's own packets {@link #GATEWAY}, all with round and attempt 0.
  */
 public final class Capture {
   public static final String SIGNAL = "(signal)";
+  public static final String POST = "(post)";
   public static final String GATEWAY = "(gateway)";
 
   private static final Logger LOG = LoggerFactory.getLogger(Capture.class);
@@ -85,6 +86,8 @@ public final class Capture {
     if (out == null) return;
     if (packet instanceof Packet.Signal signal) {
       message(sent, site, AttemptId.NONE, SIGNAL, signal::body);
+    } else if (packet instanceof Packet.Post post) {
+      message(sent, site, AttemptId.NONE, POST, post::body);
     } else {
       message(sent, site, AttemptId.NONE, GATEWAY, packet::head);
     }

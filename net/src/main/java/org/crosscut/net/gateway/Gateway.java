@@ -34,6 +34,9 @@ public final class Gateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final int MAX_QUEUED_EVENTS = 4096;
 
+  /** What a frame and TLS add to a post. */
+  public static final int POST_OVERHEAD_BYTES = 48;
+
   /** Hears another site's leader. */
   public interface SignalListener {
     void onSignal(int site, byte[] body);
@@ -50,6 +53,7 @@ public final class Gateway implements AutoCloseable {
   private final ThreadPoolExecutor dispatcher;
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
+  private volatile SignalListener postListener = (_, _) -> {};
 
   private volatile BiConsumer<Integer, Card> cardListener = (_, _) -> {};
   private volatile IntConsumer retiredListener = _ -> {};
@@ -256,6 +260,26 @@ public final class Gateway implements AutoCloseable {
     connector.leaveNote(addresses.stream().map(at -> new Route(site, at)).toList(), note);
   }
 
+  /**
+   * Names the way to the site's leader, and changes whenever a post may have been lost. It is 0
+   * while there is none, or that leader's release takes no posts.
+   */
+  public long line(int site) {
+    return peers.containsKey(site) ? peer(site).line() : 0;
+  }
+
+  /** Sends up to 1 MiB to the site's leader, in order and ahead of any bulk data. */
+  public void post(int site, byte[] body) {
+    if (body.length > Packet.MAX_BODY_BYTES) {
+      throw new IllegalArgumentException("a post of " + body.length + " bytes is too large");
+    }
+    peer(site).post(body);
+  }
+
+  public void onPost(SignalListener listener) {
+    postListener = listener;
+  }
+
   /** Sets who hears the number of a site that calls although it is no longer seated. */
   public void onKnock(IntConsumer listener) {
     knockListener = listener;
@@ -360,6 +384,11 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void card(int site, Card card) {
       dispatcher.execute(() -> cardListener.accept(site, card));
+    }
+
+    @Override
+    public void post(int site, byte[] body) {
+      dispatcher.execute(() -> postListener.onSignal(site, body));
     }
 
     @Override

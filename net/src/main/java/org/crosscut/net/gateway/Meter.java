@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Traffic;
@@ -65,6 +66,7 @@ public final class Meter {
   private long outsideBytes;
   private long countedFromMillis = Long.MAX_VALUE;
   private long askedMillis;
+  private LongSupplier earlierBytes = () -> 0;
 
   Meter(int ownSite, int sites, LongSupplier clockMillis) {
     this.ownSite = ownSite;
@@ -102,11 +104,18 @@ public final class Meter {
     if (fromMillis > countedFromMillis) forgetOlder();
     countedFromMillis = fromMillis;
     askedMillis = clockMillis.getAsLong();
+    Traffic.Flow before = Traffic.Flow.ofTraces(ownSite, earlierBytes.getAsLong());
     return new Traffic(
-        lines.entrySet().stream()
-            .map(line -> flow(line.getKey(), line.getValue()))
+        Stream.concat(
+                lines.entrySet().stream().map(line -> flow(line.getKey(), line.getValue())),
+                Stream.of(before))
             .filter(flow -> flow.there() + flow.back() > 0)
             .toList());
+  }
+
+  /** Has each count begin with what traces have sent since the last round. That must not block. */
+  public synchronized void beginWith(LongSupplier bytes) {
+    earlierBytes = bytes;
   }
 
   /** Counts the socket's bytes, past and future, as the session's. */

@@ -16,9 +16,9 @@ import org.crosscut.net.socket.Connection;
  * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
- * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card | Retired
+ * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card | Retired | Post
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
- * State   = 1:u8 active:u8 term:varint probe:u8 Position
+ * State   = 1:u8 active:u8 term:varint probe:u8 Position   a body, which 0.6 overlooks, invites posts
  * Signal  = 2:u8 number:varint                         its body is in {@link Shorthand}
  * Holding = 3:u8 round:varint wantsAll:u8
  * Chunk   = 4:u8 Position Part
@@ -27,6 +27,7 @@ import org.crosscut.net.socket.Connection;
  * Terms   = 7:u8 leastBacklogBytes:varint
  * Card    = 9:u8 changed:u8 count:varint (host:string port:varint){count}
  * Retired = 10:u8                                      all that a retired dialler is sent
+ * Post    = 11:u8                                      on lane 0, with a body
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
@@ -97,8 +98,14 @@ sealed interface Packet {
   /**
    * Whether the sender leads its site, and the first chunk that it lacks. A probe asks for the same
    * in return.
+   *
+   * @param takesPosts false from release 0.6, which would end the session at one
    */
-  record State(boolean active, long term, boolean probe, Position lacks) implements Packet {}
+  record State(boolean active, long term, boolean probe, Position lacks, boolean takesPosts)
+      implements Packet {}
+
+  /** A message that belongs to no round. Unlike a signal, no later one takes its place. */
+  record Post(byte[] body) implements Packet {}
 
   /** A small message that may be lost. A session numbers its signals from 1. */
   record Signal(long number, byte[] body) implements Packet {}
@@ -172,6 +179,8 @@ sealed interface Packet {
   default byte[] payload() {
     return switch (this) {
       case Signal signal -> signal.body();
+      case Post post -> post.body();
+      case State state -> new byte[state.takesPosts() ? 1 : 0];
       case Chunk chunk -> chunk.bytes();
       case Parcel parcel -> parcel.bytes();
       case Holding holding -> {
@@ -179,7 +188,7 @@ sealed interface Packet {
         holding.bodies().forEach(body -> write(out, body));
         yield out.toArray();
       }
-      case Hello _, State _, Lost _, Terms _, Carded _, Retired _ -> new byte[0];
+      case Hello _, Lost _, Terms _, Carded _, Retired _ -> new byte[0];
     };
   }
 
@@ -201,6 +210,7 @@ sealed interface Packet {
       }
       case Carded(Card card) -> card.write(out.writeByte(9));
       case Retired _ -> out.writeByte(10);
+      case Post _ -> out.writeByte(11);
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
@@ -232,7 +242,13 @@ sealed interface Packet {
     Packet packet =
         switch (kind) {
           case 0 -> new Hello(in.readLong(), in.readVarInt());
-          case 1 -> new State(in.readBoolean(), in.readVarLong(), in.readBoolean(), position(in));
+          case 1 ->
+              new State(
+                  in.readBoolean(),
+                  in.readVarLong(),
+                  in.readBoolean(),
+                  position(in),
+                  body.length > 0);
           case 2 -> new Signal(in.readVarLong(), body);
           case 3 ->
               new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
@@ -242,6 +258,7 @@ sealed interface Packet {
           case 9 -> new Carded(Card.read(in));
           case 7 -> new Terms(in.readVarInt());
           case 10 -> new Retired();
+          case 11 -> new Post(body);
           default -> throw new FormatException("no packet has the kind " + kind);
         };
     in.expectEnd();

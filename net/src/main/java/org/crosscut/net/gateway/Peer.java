@@ -58,6 +58,8 @@ final class Peer {
   interface Events {
     void signal(int site, byte[] body);
 
+    void post(int site, byte[] body);
+
     void card(int site, Card card);
 
     void knock(int site);
@@ -79,6 +81,7 @@ final class Peer {
   private long ownTerm;
   private long highestTerm;
   private @Nullable Session leader;
+  private long leadersSeen;
   private int unopposedTicks;
   private boolean member = true;
   private int departedTicks;
@@ -164,6 +167,16 @@ final class Peer {
     if (!active) return;
     unsentSignal = leader == null ? body : null;
     if (leader != null) send(leader, leader.number(body));
+  }
+
+  /** As {@link Gateway#line}. */
+  synchronized long line() {
+    Voter voter = active && leader != null ? voters.get(leader) : null;
+    return voter != null && voter.state() != null && voter.state().takesPosts() ? leadersSeen : 0;
+  }
+
+  synchronized void post(byte[] body) {
+    if (leader != null && line() != 0) send(leader, new Packet.Post(body));
   }
 
   synchronized void open(AttemptId attempt, int since) {
@@ -320,6 +333,8 @@ final class Peer {
       events.card(site, card);
     } else if (from == leader && packet instanceof Packet.Lost lost) {
       mail.lose(lost);
+    } else if (from == leader && active && packet instanceof Packet.Post post) {
+      events.post(site, post.body());
     } else if (from == leader && active && packet instanceof Packet.Signal signal) {
       if (from.isNews(signal)) events.signal(site, signal.body());
     }
@@ -335,6 +350,7 @@ final class Peer {
     } else if (state.term() > highestTerm || (state.term() == highestTerm && from != leader)) {
       highestTerm = state.term();
       leader = from;
+      leadersSeen++;
       mail.reroute(from, state.lacks());
       announceHeldBodies();
       if (unsentSignal != null) signal(unsentSignal);
@@ -356,7 +372,7 @@ final class Peer {
   }
 
   private void sendState(Session session, boolean probe) {
-    send(session, new State(active, ownTerm, probe, mail.lacks()));
+    send(session, new State(active, ownTerm, probe, mail.lacks(), true));
   }
 
   private void send(Session session, Packet packet) {

@@ -192,7 +192,8 @@ class MailTest {
     for (Packet packet :
         List.of(
             new Packet.Hello(-5, 2),
-            new Packet.State(true, 9, false, position),
+            new Packet.State(true, 9, false, position, true),
+            new Packet.State(true, 9, false, position, false),
             new Packet.Signal(300, none),
             new Packet.Holding(7, List.of(LABEL.body(), LABEL.body())),
             new Chunk(position, new Packet.Opening(LABEL), none),

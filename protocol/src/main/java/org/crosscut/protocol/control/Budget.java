@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 
@@ -168,7 +169,7 @@ record Budget(Circle circle, Tally tally) {
     return (standby ? 2 : 1) * outcomeBytes * 3 / 2 + ELECTION_BYTES_A_BANK * circle.size();
   }
 
-  Manifest.Bytes bytes(long bound) {
+  Manifest.Bytes bytes(RoundSpec spec, long bound) {
     Traffic traffic = tally.traffic();
     Map<String, Long> sentBy = new LinkedHashMap<>();
     long[] bySite = traffic.sentBySite();
@@ -177,6 +178,8 @@ record Budget(Circle circle, Tally tally) {
       long sent = bySite[hub.site()];
       if (hub == HubSite.HUB || sent > 0) sentBy.put(hub.siteName(), sent);
     }
-    return new Manifest.Bytes(traffic.total(), null, bound, sentBy);
+    Long traces =
+        spec.level() >= Levels.FOURTH && traffic.ofTraces() > 0 ? traffic.ofTraces() : null;
+    return new Manifest.Bytes(traffic.total(), null, bound, sentBy, traces);
   }
 }

@@ -207,7 +207,7 @@ final class Steering {
     if (over.isPresent()) {
       return refuse(attempt, over.get());
     }
-    Manifest.Bytes bytes = budget.bytes(spec.boundBytes(result.vertices()));
+    Manifest.Bytes bytes = budget.bytes(spec, spec.boundBytes(result.vertices()));
     Duration elapsed = budget.elapsed(state, round, clock.instant(), nowMillis);
     Clustering clustering = Clustering.of(round, attempt, result, cuts, bytes, elapsed);
     HubEvent.Published commit =
@@ -250,7 +250,7 @@ final class Steering {
       return Optional.empty();
     }
     Clustering committed = state.clusterings().getLast();
-    Manifest.Bytes bytes = budget.bytes(committed.manifest().bytes().bound());
+    Manifest.Bytes bytes = budget.bytes(round.spec(), committed.manifest().bytes().bound());
     Instant now = clock.instant();
     Duration elapsed = budget.elapsed(state, round, now, nowMillis);
     return Optional.of(new HubEvent.Finished(committed.finishedWith(bytes, elapsed, now)));

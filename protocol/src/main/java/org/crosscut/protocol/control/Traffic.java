@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record Traffic(List<Flow> flows) {
   public static final Traffic NONE = new Traffic(List.of());
 
+  /** No real session has a negative number. */
+  private static final int TRACES = -1;
+
   /**
    * The bytes of one session between two gateways.
    *
@@ -33,6 +36,11 @@ public record Traffic(List<Flow> flows) {
       return site < peer
           ? new Flow(session, site, peer, sent, received)
           : new Flow(session, peer, site, received, sent);
+    }
+
+    /** What a bank's traces sent between the last round and this one, to whichever banks. */
+    public static Flow ofTraces(int bank, long bytes) {
+      return new Flow(TRACES, bank, HubSite.HUB.site(), bytes, 0);
     }
 
     private Flow larger(Flow other) {
@@ -72,6 +80,10 @@ public record Traffic(List<Flow> flows) {
   /** The sessions of a hub. */
   Traffic to(int hub) {
     return new Traffic(flows.stream().filter(flow -> flow.high == hub).toList());
+  }
+
+  long ofTraces() {
+    return flows.stream().filter(flow -> flow.session == TRACES).mapToLong(Flow::there).sum();
   }
 
   long sentBy(int site) {

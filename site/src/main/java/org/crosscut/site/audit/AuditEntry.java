@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param candidate a rank
  * @param subject the lasting name of the lead, case, bank, voter or source, or the value set
  * @param filter the query of a download that asked for a part, as in {@code cluster=3}
- * @param reason why a round was refused
+ * @param reason why a round was refused, or a trace started
  */
 public record AuditEntry(
     Instant at,
@@ -65,6 +65,9 @@ public record AuditEntry(
     REMOVE_VOTER,
     DECLARE_SOURCE,
     LIMIT_NAMES,
+    START_TRACE,
+    READ_TRACE,
+    READ_ALERTS,
     /** One that is recorded only because its token was refused. */
     OTHER_CALL,
     ROUND_BEGAN,
@@ -75,6 +78,7 @@ public record AuditEntry(
     int level() {
       return switch (this) {
         case DECLARE_SOURCE, LIMIT_NAMES, OTHER_CALL -> Levels.GUARDS;
+        case START_TRACE, READ_TRACE, READ_ALERTS -> Levels.FOURTH;
         default -> 0;
       };
     }
@@ -83,6 +87,23 @@ public record AuditEntry(
     public String label() {
       return name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  /** Release 0.6 cannot start on an action that it does not know, so that becomes the subject. */
+  AuditEntry readableAt(int level) {
+    if (action.level() <= Math.max(level, Levels.GUARDS)) return this;
+    return new AuditEntry(
+        at,
+        Action.OTHER_CALL,
+        by,
+        address,
+        status,
+        round,
+        account,
+        candidate,
+        action.label(),
+        filter,
+        reason);
   }
 
   /** A step of a round, which no call stands behind. */

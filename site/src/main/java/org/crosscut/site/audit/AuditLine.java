@@ -36,8 +36,10 @@ public record AuditLine(int version, long number, AuditEntry entry) {
 
   /** The line without its end, for a site at that level. */
   String encode(int level) {
-    String rest = new String(Json.write(this), UTF_8).substring(1);
-    if (entry.action().level() > level) {
+    AuditEntry readable = entry.readableAt(level);
+    String rest =
+        new String(Json.write(new AuditLine(version, number, readable)), UTF_8).substring(1);
+    if (readable.action().level() > level) {
       rest = rest.replaceFirst("\"action\":", "\"" + NEWER_ACTION + "\":");
     }
     return head(rest) + rest;

@@ -17,6 +17,9 @@ public final class Call {
   /** Longer than any account id, so that only junk is cut short in the audit log. */
   private static final int MOST_ACCOUNT_CHARS = 256;
 
+  /** Of the reason for a trace. */
+  public static final int MOST_REASON_CHARS = 500;
+
   private static final Set<Action> NAMING_AN_ACCOUNT =
       Set.of(Action.LOOK_UP_ACCOUNT, Action.WATCH, Action.UNWATCH);
 
@@ -43,6 +46,8 @@ public final class Call {
   @Nullable Long round;
   @Nullable Integer candidate;
   @Nullable String subject;
+  private @Nullable String tracedAccount;
+  private @Nullable String tracedFor;
 
   /** A read that shows nothing worth a line. */
   boolean isUnrecorded;
@@ -80,12 +85,30 @@ public final class Call {
     candidate = rank;
   }
 
+  /** Notes what a trace is to start from, and why. */
+  void aboutReport(@Nullable String transaction, @Nullable String account, @Nullable String why) {
+    subject = transaction;
+    tracedAccount = account;
+    tracedFor = cutOff(why, MOST_REASON_CHARS);
+  }
+
+  /** Notes the id that it has got. */
+  public void aboutTrace(String id) {
+    subject = id;
+  }
+
+  /** For a poll that has found nothing. */
+  public void leaveUnrecorded() {
+    isUnrecorded = true;
+  }
+
   /**
-   * Takes no text from the request but the {@link Subjects subject} and, at a bank, an account or a
-   * filter.
+   * Takes no text from the request but the {@link Subjects subject} and, at a bank, an account, a
+   * filter or the reason for a trace.
    */
   AuditEntry entry(Action action, @Nullable Integer status, @Nullable String reason) {
-    String account = NAMING_AN_ACCOUNT.contains(action) ? Parameters.account(request) : null;
+    String account =
+        NAMING_AN_ACCOUNT.contains(action) ? Parameters.account(request) : tracedAccount;
     return new AuditEntry(
         Instant.now(),
         action,
@@ -97,7 +120,7 @@ public final class Call {
         candidate,
         cutOff(subject),
         DOWNLOADS.contains(action) ? cutOff(query()) : null,
-        reason);
+        tracedFor == null ? reason : tracedFor);
   }
 
   /** As the handler reads it, however it was encoded. */
@@ -110,8 +133,12 @@ public final class Call {
   }
 
   private static @Nullable String cutOff(@Nullable String text) {
+    return cutOff(text, MOST_ACCOUNT_CHARS);
+  }
+
+  private static @Nullable String cutOff(@Nullable String text, int mostChars) {
     if (text == null) return null;
     int codePoints = text.codePointCount(0, text.length());
-    return text.substring(0, text.offsetByCodePoints(0, Math.min(codePoints, MOST_ACCOUNT_CHARS)));
+    return text.substring(0, text.offsetByCodePoints(0, Math.min(codePoints, mostChars)));
   }
 }

@@ -15,7 +15,7 @@ public record Paging(int offset, int limit) {
     return new Paging(Parameters.optionalNumber(request, "offset").orElse(0), limit(request));
   }
 
-  static int limit(Context request) {
+  public static int limit(Context request) {
     return Math.min(Parameters.optionalNumber(request, "limit").orElse(DEFAULT_ROWS), MOST_ROWS);
   }
 

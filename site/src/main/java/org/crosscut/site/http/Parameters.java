@@ -26,7 +26,7 @@ public final class Parameters {
     return Optional.ofNullable(request.queryParam(name)).map(text -> (int) parse(name, text, 9));
   }
 
-  static Optional<Long> optionalLong(Context request, String name) {
+  public static Optional<Long> optionalLong(Context request, String name) {
     return Optional.ofNullable(request.queryParam(name)).map(text -> parse(name, text, 18));
   }
 

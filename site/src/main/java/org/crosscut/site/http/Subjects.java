@@ -29,9 +29,14 @@ record Subjects(String site, ServedClusterings clusterings) {
           case ADD_VOTER, REMOVE_VOTER -> ifNode(field(request, "node"));
           case DECLARE_SOURCE -> request.pathParam("source");
           case LIMIT_NAMES -> field(request, "limit");
+          case READ_TRACE -> request.pathParamMap().get("id");
           case OTHER_CALL -> call.route.label();
           default -> null;
         };
+    if (action == Action.START_TRACE) {
+      call.aboutReport(
+          field(request, "transaction_id"), field(request, "account"), field(request, "reason"));
+    }
     if (action == Action.CANCEL_ROUND && request.pathParam("id").matches("[1-9]\\d{0,5}")) {
       call.aboutRound(Long.parseLong(request.pathParam("id")));
     }

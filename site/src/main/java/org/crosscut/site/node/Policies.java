@@ -48,6 +48,11 @@ public final class Policies {
     return present().values().stream().allMatch(Policy::searchesFlows);
   }
 
+  /** Likewise. */
+  public boolean followsTraces() {
+    return present().values().stream().allMatch(Policy::followsTraces);
+  }
+
   void hear(String voter, Policy policy) {
     heard.put(voter, policy);
   }

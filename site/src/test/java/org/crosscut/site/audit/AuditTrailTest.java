@@ -180,6 +180,28 @@ class AuditTrailTest {
   }
 
   @Test
+  void aTraceThatIsAskedForAtLevelThreeLeavesALineThatItsReleaseCanRead() {
+    AuditEntry start =
+        new AuditEntry(
+            Instant.EPOCH,
+            Action.START_TRACE,
+            "ann",
+            "::1",
+            409,
+            null,
+            "a",
+            null,
+            null,
+            null,
+            "why");
+    AuditLine line = AuditLine.of(1, start);
+    AuditEntry older = AuditLine.decode(line.encode(3)).orElseThrow().entry();
+    assertEquals(Action.OTHER_CALL, older.action());
+    assertEquals("start_trace", older.subject());
+    assertEquals(Optional.of(line), AuditLine.decode(line.encode(4)));
+  }
+
+  @Test
   void aTrailWhoseFolderIsDeletedGoesOnInANewOne() throws IOException {
     try (AuditTrail trail = open()) {
       trail.append(lookUp("a"), LEVEL);

@@ -43,7 +43,8 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   public static ClusterSpec spec(List<String> banks, long seed, boolean large) {
     ClusterSpec.Size size = new ClusterSpec.Size(VOTERS, 0);
     NodeConfig.Policy policy =
-        new NodeConfig.Policy(7, Weighting.AMOUNT, WINDOW, null, large ? 1L : null, null, true);
+        new NodeConfig.Policy(
+            7, Weighting.AMOUNT, WINDOW, null, large ? 1L : null, null, true, true, null);
     return new ClusterSpec(banks, size, size, 0, true, false, policy, true, Set.of())
         .withHalfApart(seed);
   }
