@@ -159,13 +159,15 @@ public final class Pairs implements AutoCloseable {
     return chunks.stream().flatMap(List::stream).mapToLong(Chunk::ints).sum() * Integer.BYTES;
   }
 
-  /** Runs this rank's tiles in parallel. It sends nothing. */
-  public void pass(Consumer<Tile> body) {
-    tiles.forEachMine(index -> {
-      try (Tile tile = open(index)) {
-        body.accept(tile);
-      }
-    });
+  /** Runs this rank's tiles in parallel. See {@link Tiles#forEachMine}. */
+  public void pass(Consumer<Tile> body, Shared... written) {
+    tiles.forEachMine(
+        index -> {
+          try (Tile tile = open(index)) {
+            body.accept(tile);
+          }
+        },
+        written);
   }
 
   /** A pass that writes any pairs into a new file on the same tiles. Collective. */
@@ -181,19 +183,19 @@ public final class Pairs implements AutoCloseable {
   }
 
   /** A pass in which each tile adds to a zeroed array. All ranks get the totals. Collective. */
-  public double[] sums(int width, BiConsumer<Tile, double[]> body) {
+  public double[] sums(int width, BiConsumer<Tile, double[]> body, Shared... written) {
     Function<Tile, double[]> ofTile =
         tile -> {
           double[] into = new double[width];
           body.accept(tile, into);
           return into;
         };
-    return tiles.sums(width, index -> read(index, ofTile));
+    return tiles.sums(width, index -> read(index, ofTile), written);
   }
 
   /** A pass in which each tile makes a message. All ranks get them all, in order. Collective. */
-  public List<byte[]> gather(Function<Tile, byte[]> body) {
-    return tiles.gather(index -> read(index, body));
+  public List<byte[]> gather(Function<Tile, byte[]> body, Shared... written) {
+    return tiles.gather(index -> read(index, body), written);
   }
 
   /** What a function makes of one tile, which is {@linkplain #open opened} for it. */

@@ -4,9 +4,10 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
-import org.crosscut.bsp.Collectives;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Team;
 
 /**
@@ -18,6 +19,7 @@ public final class PairsBuilder implements AutoCloseable {
   private static final int VERTICES_A_BATCHED_ENTRY = 1 << 16;
 
   private static final int WAITING = 1 << 9;
+  private static final int LANES_A_STEP = 32;
 
   private final Tiles tiles;
   private final Pages pages = new Pages();
@@ -194,12 +196,7 @@ public final class PairsBuilder implements AutoCloseable {
         writer.flush(lane);
       }
     }
-    Team team = tiles.team();
-    for (int first = 0; team.size() > 1 && first < tiles.count(); first += team.size()) {
-      for (int span = 0; span < spans; span++) {
-        route(team, first, span);
-      }
-    }
+    if (tiles.team().size() > 1) route(tiles.team());
     Pool<LaneSorter> sorters = new Pool<>(LaneSorter::new);
     Pairs pairs =
         Pairs.write(
@@ -214,22 +211,33 @@ public final class PairsBuilder implements AutoCloseable {
     return pairs;
   }
 
-  /** Sends one lane of each rank's next tile to that rank. */
-  private void route(Team team, int firstTile, int span) {
-    long[][] toEachRank = new long[team.size()][0];
-    Parallel.forEach(
-        Math.min(team.size(), tiles.count() - firstTile),
-        rank -> {
-          if (rank != team.rank()) {
-            // A rank that is run again must send the same bytes, whichever thread added what.
-            toEachRank[rank] = new LaneSorter().sorted(lanes[(firstTile + rank) * spans + span]);
-          }
-        });
-    for (long[] entries : Collectives.exchange(team, toEachRank)) {
-      if (entries.length > 0) {
-        lanes[(firstTile + team.rank()) * spans + span].add(entries, 0, entries.length);
+  /** Sends the lanes of other ranks' tiles there, a few of each rank's at a time. */
+  private void route(Team team) {
+    int[][] byRank = new int[team.size()][];
+    Arrays.setAll(
+        byRank, rank -> Indices.where(lanes.length, lane -> tiles.rankOf(lane / spans) == rank));
+    int[] mine = byRank[team.rank()];
+    int most = Arrays.stream(byRank).mapToInt(some -> some.length).max().orElse(0);
+    for (int first = 0; first < most; first += LANES_A_STEP) {
+      for (int rank = 0; rank < team.size(); rank++) {
+        if (rank != team.rank()) send(team, rank, byRank[rank], first);
+      }
+      for (int rank = 0; rank < team.size(); rank++) {
+        int end = rank == team.rank() ? 0 : Math.min(mine.length, first + LANES_A_STEP);
+        for (int i = first; i < end; i++) {
+          long[] entries = Packed.longs(team.receive(rank));
+          lanes[mine[i]].add(entries, 0, entries.length);
+        }
       }
     }
+  }
+
+  private void send(Team team, int rank, int[] itsLanes, int first) {
+    // A rank that is run again must send the same bytes, whichever thread added what.
+    Parallel.map(
+            Math.clamp(itsLanes.length - first, 0, LANES_A_STEP),
+            i -> Packed.of(new LaneSorter().sorted(lanes[itsLanes[first + i]])))
+        .forEach(message -> team.send(rank, message));
   }
 
   /** Frees the file, unless it has become that of the pairs. */

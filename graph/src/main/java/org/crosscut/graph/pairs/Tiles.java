@@ -1,8 +1,6 @@
 package org.crosscut.graph.pairs;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -11,16 +9,15 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
-import org.crosscut.base.codec.Segments;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 
 /**
- * The vertices, own accounts first and then ghosts, cut into ranges. No tile has both kinds. The
- * ranks of a team take the tiles in turn, and each holds whole arrays by vertex.
+ * The vertices, own accounts first and then ghosts, cut into stretches. No tile has both kinds.
+ *
+ * <p>The tiles form one <em>district</em> or two, whose own accounts lie together. A team of one
+ * has them all. In any other, the first ranks have one each. Every rank holds whole arrays by
+ * vertex.
  */
 public final class Tiles {
   /** The most vertices in a tile. */
@@ -38,26 +35,35 @@ public final class Tiles {
 
   private static final int GROUP = 1 << 12;
   private static final int INDEX_BITS = 14;
-  private static final int SHARED_BYTES_A_STEP = 1 << 25;
 
   private final Team team;
   private final int own;
   private final int[] starts;
+  private final byte[] district;
+  private final int districts;
 
   /** The tile of each multiple of 2^shift. */
   private final int[] index;
 
   private final int shift;
 
-  /** Whether the last own tile has been read since the first was. */
-  private volatile boolean turnsBack;
+  /** Whether the last pass that read own tiles did so in rising order. */
+  private boolean turnsBack;
+
+  private volatile boolean hasRead;
+
+  /** One district. */
+  public Tiles(Team team, int own, int[] starts) {
+    this(team, own, starts, new byte[starts.length - 1]);
+  }
 
   /**
    * Tiles that begin at the given vertices.
    *
    * @param starts rising from zero, with {@code own} among them, and the number of vertices last
+   * @param districtOfTile zero or one. Among own tiles the zeros come first.
    */
-  public Tiles(Team team, int own, int[] starts) {
+  public Tiles(Team team, int own, int[] starts, byte[] districtOfTile) {
     if (starts[0] != 0 || Arrays.binarySearch(starts, own) < 0) {
       throw new IllegalArgumentException("tiles must begin at 0 and at the first ghost, " + own);
     }
@@ -66,7 +72,14 @@ public final class Tiles {
       if (size < 1 || size > MAX_VERTICES) {
         throw new IllegalArgumentException("tile " + tile + " has " + size + " vertices");
       }
+      int least = tile == 0 || starts[tile] >= own ? 0 : districtOfTile[tile - 1];
+      if (districtOfTile[tile] < least || districtOfTile[tile] > 1) {
+        throw new IllegalArgumentException(
+            "tile " + tile + " cannot be in district " + districtOfTile[tile]);
+      }
     }
+    this.district = districtOfTile;
+    this.districts = 1 + IntStream.range(0, district.length).map(t -> district[t]).max().orElse(0);
     this.team = team;
     this.own = own;
     this.starts = starts;
@@ -128,6 +141,16 @@ public final class Tiles {
     return new Tiles(team, own, starts.add(vertices).build().toArray());
   }
 
+  /** The same tiles on another team. */
+  public Tiles on(Team other) {
+    return new Tiles(other, own, starts, district);
+  }
+
+  /** The same tiles, divided as for the constructor. */
+  public Tiles inDistricts(byte[] districtOfTile) {
+    return new Tiles(team, own, starts, districtOfTile);
+  }
+
   public Team team() {
     return team;
   }
@@ -161,20 +184,56 @@ public final class Tiles {
     return tile;
   }
 
+  /** One or two. */
+  public int districts() {
+    return districts;
+  }
+
+  public int districtOf(int tile) {
+    return district[tile];
+  }
+
+  /** A district's first own account. The one after the last begins where own accounts end. */
+  public int firstAccount(int ofDistrict) {
+    int tile = 0;
+    while (starts[tile] < own && district[tile] < ofDistrict) {
+      tile++;
+    }
+    return starts[tile];
+  }
+
   public int rankOf(int tile) {
-    return tile % team.size();
+    return district[tile] % team.size();
   }
 
   public boolean isMine(int tile) {
     return rankOf(tile) == team.rank();
   }
 
+  /** Whether this rank has a district's tiles. */
+  public boolean hasDistrict(int number) {
+    return number % team.size() == team.rank();
+  }
+
   /**
    * Runs this rank's tiles in parallel. It begins at the end that was read last, so that if files
    * are larger than the page cache, only the excess is read from disk.
+   *
+   * @param written arrays in which the body writes its tile's part. Each part leaves when its tile
+   *     is done, and the other ranks' are put in once all are. With any, this is collective.
    */
-  public void forEachMine(IntConsumer body) {
-    forEachMine(0, count(), turnsBack, body);
+  public void forEachMine(IntConsumer body, Shared... written) {
+    if (written.length == 0 || team.size() == 1) {
+      run(inOrder(), body);
+      return;
+    }
+    var _ =
+        gather(
+            tile -> {
+              body.accept(tile);
+              return new byte[0];
+            },
+            written);
   }
 
   /** Makes the next pass begin its tiles in rising order. */
@@ -182,48 +241,37 @@ public final class Tiles {
     turnsBack = false;
   }
 
-  private void forEachMine(int first, int end, boolean falling, IntConsumer body) {
-    int[] mine = IntStream.range(first, end).filter(this::isMine).toArray();
-    Parallel.forEach(mine.length, i -> body.accept(mine[falling ? mine.length - 1 - i : i]));
+  private int[] inOrder() {
+    return IntStream.range(0, count())
+        .map(i -> turnsBack ? count() - 1 - i : i)
+        .filter(this::isMine)
+        .toArray();
+  }
+
+  private void run(int[] mine, IntConsumer body) {
+    hasRead = false;
+    Parallel.forEach(mine.length, i -> body.accept(mine[i]));
+    turnsBack ^= hasRead;
   }
 
   void noteRead(int tile) {
-    if (tile == 0 || to(tile) == own) {
-      turnsBack = tile > 0;
+    if (from(tile) < own) {
+      hasRead = true;
     }
   }
 
   /** What each tile's rank makes of it, in order and at every rank. Collective. */
-  public List<byte[]> gather(IntFunction<byte[]> body) {
-    return gather(0, count(), body);
-  }
-
-  private List<byte[]> gather(int first, int end, IntFunction<byte[]> body) {
-    byte[][] byTile = new byte[end - first][];
-    forEachMine(first, end, turnsBack, tile -> byTile[tile - first] = body.apply(tile));
-    List<byte[]> made =
-        IntStream.range(first, end)
-            .filter(this::isMine)
-            .mapToObj(tile -> byTile[tile - first])
-            .toList();
-    if (team.size() == 1) {
-      return made;
-    }
-    var byRank =
-        Arrays.stream(Collectives.allGather(team, Segments.write(new ByteWriter(), made).toArray()))
-            .map(message -> Segments.read(new ByteReader(message)).iterator())
-            .toList();
-    List<byte[]> all = new ArrayList<>();
-    for (int tile = first; tile < end; tile++) {
-      all.add(byRank.get(rankOf(tile)).next());
-    }
-    return all;
+  public List<byte[]> gather(IntFunction<byte[]> body, Shared... written) {
+    int[] mine = inOrder();
+    Relay relay = new Relay(this, mine, written);
+    run(mine, tile -> relay.done(tile, body.apply(tile)));
+    return relay.finish();
   }
 
   /** Adds {@code width} numbers of each tile, in the tiles' order. Collective. */
-  public double[] sums(int width, IntFunction<double[]> body) {
+  public double[] sums(int width, IntFunction<double[]> body, Shared... written) {
     double[] total = new double[width];
-    for (byte[] packed : gather(tile -> Packed.of(body.apply(tile)))) {
+    for (byte[] packed : gather(tile -> Packed.of(body.apply(tile)), written)) {
       double[] part = Packed.doubles(packed);
       for (int i = 0; i < width; i++) {
         total[i] += part[i];
@@ -257,23 +305,6 @@ public final class Tiles {
 
   /** As {@link #share(byte[])}, for any array, with so many bytes for each vertex. */
   public void share(MemorySegment array, long bytesAVertex) {
-    if (team.size() == 1) {
-      return;
-    }
-    int tiles = array.byteSize() < vertices() * bytesAVertex ? tileOf(own) : count();
-    IntFunction<MemorySegment> part =
-        tile -> array.asSlice(from(tile) * bytesAVertex, (to(tile) - from(tile)) * bytesAVertex);
-    for (int first = 0, end = 0; first < tiles; first = end) {
-      while (end < tiles && (from(end) - from(first)) * bytesAVertex < SHARED_BYTES_A_STEP) {
-        end++;
-      }
-      List<byte[]> parts =
-          gather(first, end, tile -> part.apply(tile).toArray(ValueLayout.JAVA_BYTE));
-      for (int tile = first; tile < end; tile++) {
-        if (!isMine(tile)) {
-          part.apply(tile).copyFrom(MemorySegment.ofArray(parts.get(tile - first)));
-        }
-      }
-    }
+    forEachMine(_ -> {}, new Shared(array, bytesAVertex));
   }
 }

@@ -90,7 +90,9 @@ class PairsTest {
     for (int i = team.rank(); i < edges.size(); i += team.size()) {
       mine.add(edges.get(i));
     }
-    try (Pairs pairs = Graphs.pairsOf(team, 3_000, 5_000, 700, mine)) {
+    int[] starts = {0, 700, 1_400, 2_100, 3_000, 3_500, 4_200, 5_000};
+    Tiles tiles = new Tiles(team, 3_000, starts, new byte[] {0, 0, 1, 1, 0, 1, 0});
+    try (Pairs pairs = Graphs.pairsOf(tiles, mine)) {
       float[] degree = new float[pairs.vertices() + 1];
       double[] sums =
           pairs.sums(

@@ -29,9 +29,7 @@ public final class Sparsifier {
   /** Lowers the error at which a first sample fails, so that a test or a trial gets a repair. */
   private static final String FIRST_LIMIT_PROPERTY = "crosscut.firstErrorLimit";
 
-  private final Pairs share;
-  private final Ends ends;
-  private final Remoteness remoteness;
+  private Sparsifier() {}
 
   /**
    * Estimates resistances, samples, and measures the sample. Local faults are mended, and for any
@@ -49,38 +47,53 @@ public final class Sparsifier {
   /** The same, for a caller that can use a sample before it is complete. */
   public static Sample sample(
       Pairs share, Peers peers, double epsilon, long seed, Progress progress, Previews previews) {
+    return sample(share, rates(share, peers, epsilon, seed, progress), progress, previews);
+  }
+
+  /**
+   * The first step, in which the bank talks to its peers. Collective.
+   *
+   * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}
+   */
+  public static Rates rates(
+      Pairs share, Peers peers, double epsilon, long seed, Progress progress) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress, previews);
+    return rates(share, peers, Budget.of(epsilon, peers.banks()), seed, progress);
   }
 
-  static Sample sample(
-      Pairs share, Peers peers, Budget budget, long seed, Progress progress, Previews previews) {
-    return new Sparsifier(share, peers, budget, Hashing.mix(seed, 0), progress)
-        .drawUntilPassed(Hashing.mix(seed, 1), progress, previews);
-  }
-
-  private Sparsifier(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
+  static Rates rates(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
     progress.stage("resistances");
     Degrees degrees = Degrees.of(share);
     char[] local = LocalResistances.of(share, degrees);
-    SlowResistances slow = SlowResistances.estimate(share, degrees, local, seed);
+    SlowResistances slow = SlowResistances.estimate(share, degrees, local, Hashing.mix(seed, 0));
     progress.stage("sample");
     CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
-    this.share = share;
-    this.ends = Ends.of(share, slow, bound, budget);
-    this.remoteness = Remoteness.of(share, local, slow, budget);
+    return new Rates(
+        Ends.of(share, slow, bound, budget),
+        Remoteness.of(share, local, slow, budget),
+        Hashing.mix(seed, 1));
   }
 
-  private double limit(int redraws) {
+  private static double limit(Ends ends, int redraws) {
     double first = Double.parseDouble(System.getProperty(FIRST_LIMIT_PROPERTY, "1"));
     return redraws == 0 ? Math.min(first, ends.budget().limit()) : ends.budget().limit();
   }
 
-  private Sample drawUntilPassed(long seed, Progress progress, Previews previews) {
+  /**
+   * The second step. It may be run again, on any team, and then shows and returns the same.
+   * Collective.
+   *
+   * @param share the pairs that the rates were made for
+   * @throws Refusal on every rank, if no repair succeeds
+   */
+  public static Sample sample(Pairs share, Rates rates, Progress progress, Previews previews) {
+    Ends ends = rates.ends;
+    Remoteness remoteness = rates.remoteness;
+    long seed = rates.seed;
     Previews shown = remoteness.isLargeAndPlain() ? previews : Previews.IGNORED;
     try (Draw draw = new Draw(share, ends, seed)) {
       long boundedEdges = draw.begin(shown::drawn);
@@ -93,7 +106,7 @@ public final class Sparsifier {
           Measurement measurement =
               Measurement.mending(
                   new Comparison(share, kept, ends.bound()::ground),
-                  limit(redraws),
+                  limit(ends, redraws),
                   remoteness,
                   Hashing.mix(seed, -1, redraws),
                   redraws > 0);

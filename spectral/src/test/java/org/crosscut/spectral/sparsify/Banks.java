@@ -111,7 +111,11 @@ public final class Banks {
     return run(
         1,
         (share, peers, bank) ->
-            Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}, Previews.IGNORED));
+            Sparsifier.sample(
+                share,
+                Sparsifier.rates(share, peers, budget, 1 + bank, _ -> {}),
+                _ -> {},
+                Previews.IGNORED));
   }
 
   private Merged run(int ranks, Sampler sampler) {

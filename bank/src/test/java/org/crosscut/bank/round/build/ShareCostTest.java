@@ -67,14 +67,6 @@ class ShareCostTest {
     assertTrue(build <= 25 && rest <= 135, build + " and " + rest + " bytes a pair");
   }
 
-  @Test
-  void noRankHoldsOrSendsMuchMoreThanTheMean() {
-    for (Cost cost : costs) {
-      assertEquals(1, cost.fileBytes / mean(Cost::fileBytes), 0.25);
-      assertEquals(1, cost.tape.sentBytes / mean(each -> each.tape.sentBytes), 0.2);
-    }
-  }
-
   /** It also sends the same bytes on another number of threads, as a spare must. */
   @Test
   void theFullestWorkerRunsInAHundredBytesAPairAndWithinItsEstimate(@TempDir Path folder)

@@ -34,7 +34,7 @@ final class CutSums {
     this.paths = new Paths(hierarchy, firstLevel);
     this.firstLevel = firstLevel;
     this.levels = hierarchy.levels() - firstLevel;
-    this.nextTile = graph.tiles().team().rank();
+    this.nextTile = mineFrom(0);
     // In falling order, all tiles would wait in the heap for the first.
     graph.tiles().rewind();
   }
@@ -79,11 +79,16 @@ final class CutSums {
     }
   }
 
+  private int mineFrom(int tile) {
+    while (tile < graph.tiles().count() && !graph.tiles().isMine(tile)) tile++;
+    return tile;
+  }
+
   private synchronized void addInTurn(int index, Rows rows) {
     waiting.put(index, rows);
     for (Rows next; (next = waiting.remove(nextTile)) != null; ) {
       next.addToSets();
-      nextTile += graph.tiles().team().size();
+      nextTile = mineFrom(nextTile + 1);
     }
   }
 
