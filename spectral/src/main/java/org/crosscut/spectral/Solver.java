@@ -6,6 +6,7 @@ import org.crosscut.base.Refusal;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.multilevel.HeadStart;
 import org.crosscut.spectral.multilevel.Multilevel;
 import org.crosscut.spectral.multilevel.Runs;
 import org.crosscut.spectral.pass.Survey;
@@ -15,7 +16,14 @@ public final class Solver {
 
   /** The default method, for a whole graph or a sample. */
   private interface Clustering {
-    Solution of(Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress);
+    Solution of(
+        Graph graph,
+        Survey survey,
+        Islands islands,
+        int k,
+        HeadStart tiles,
+        long seed,
+        Progress progress);
   }
 
   private Solver() {}
@@ -33,17 +41,35 @@ public final class Solver {
    */
   public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
     progress.stage("components");
-    return solve(Groundwork.of(graph, k), method, Multilevel::cluster, seed, progress);
+    return solve(
+        Groundwork.of(graph, k),
+        HeadStart.of(graph, k, seed),
+        method,
+        Multilevel::cluster,
+        seed,
+        progress);
   }
 
   /** The same for a sparsifier, whose clusters must come near those of its graph. */
   public static Solution solveSample(
       Groundwork groundwork, Method method, long seed, Progress progress) {
-    return solve(groundwork, method, Runs::cluster, seed, progress);
+    HeadStart tiles = HeadStart.of(groundwork.graph(), groundwork.k(), seed);
+    return solveSample(groundwork, tiles, method, seed, progress);
+  }
+
+  /** The same, where tiles may have been searched while the graph was built. */
+  public static Solution solveSample(
+      Groundwork groundwork, HeadStart tiles, Method method, long seed, Progress progress) {
+    return solve(groundwork, tiles, method, Runs::cluster, seed, progress);
   }
 
   private static Solution solve(
-      Groundwork groundwork, Method method, Clustering multilevel, long seed, Progress progress) {
+      Groundwork groundwork,
+      HeadStart tiles,
+      Method method,
+      Clustering multilevel,
+      long seed,
+      Progress progress) {
     Graph graph = groundwork.graph();
     Islands islands = groundwork.islands();
     int k = groundwork.k();
@@ -61,7 +87,7 @@ public final class Solver {
               islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
               islands.count());
     } else {
-      solution = multilevel.of(graph, groundwork.survey(), islands, k, seed, progress);
+      solution = multilevel.of(graph, groundwork.survey(), islands, k, tiles, seed, progress);
     }
     islands.labelInPlace(graph, solution.label(), k);
 

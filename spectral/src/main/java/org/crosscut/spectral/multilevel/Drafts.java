@@ -31,9 +31,10 @@ import org.crosscut.spectral.tuning.Tuning;
  */
 record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progress progress) {
   /** From the communities that tiles show, and regions that grow around random seeds. */
-  Draft fromSeeds(long seed) {
+  Draft fromSeeds(HeadStart tiles, long seed) {
     progress.stage("regions");
-    return aggregated(Regions::growWithHeadStart, all -> all.purifyOrSettle(this::voters), seed)
+    return aggregated(
+            regions -> regions.growFrom(tiles), all -> all.purifyOrSettle(this::voters), seed)
         .search(goal(k, WHOLE), this::byEigenvectors);
   }
 

@@ -88,8 +88,14 @@ public final class Multilevel implements AutoCloseable {
    * @param islands leave at least k vertices, in at most k components
    */
   public static Solution cluster(
-      Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress) {
-    return run(graph, survey, islands, k, seed, Tuning.DEFAULT, progress).solution();
+      Graph graph,
+      Survey survey,
+      Islands islands,
+      int k,
+      HeadStart tiles,
+      long seed,
+      Progress progress) {
+    return run(graph, survey, islands, k, tiles, seed, Tuning.DEFAULT, progress).solution();
   }
 
   static Outcome run(
@@ -97,13 +103,14 @@ public final class Multilevel implements AutoCloseable {
       Survey survey,
       Islands islands,
       int k,
+      HeadStart tiles,
       long seed,
       Tuning tuning,
       Progress progress) {
     progress.stage("trees and rings");
     try (Multilevel method =
         new Multilevel(graph, survey, islands, k, seed, tuning, Effort.DEFAULT, progress)) {
-      return method.cluster();
+      return method.cluster(tiles);
     }
   }
 
@@ -126,8 +133,8 @@ public final class Multilevel implements AutoCloseable {
     plain.votes().graph().close();
   }
 
-  private Outcome cluster() {
-    Entry seeded = new Entry(plain, plain.fromSeeds(seed), false);
+  private Outcome cluster(HeadStart tiles) {
+    Entry seeded = new Entry(plain, plain.fromSeeds(tiles, seed), false);
     Search.Verdict first = seeded.draft().verdict();
     boolean isInDoubt = isInDoubt(seeded);
     if (!isInDoubt && first.unclear() + first.neighbours() > tolerated) {

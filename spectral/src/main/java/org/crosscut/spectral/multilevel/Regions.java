@@ -127,12 +127,12 @@ final class Regions {
   }
 
   /**
-   * Puts every free vertex in a region: that of a community which {@link Tiles} finds, or else one
-   * grown from a random seed.
+   * Puts every free vertex in a region: that of a community which a tile shows, or else one grown
+   * from a random seed.
    */
-  void growWithHeadStart() {
+  void growFrom(HeadStart tiles) {
     silenceProcessors();
-    int found = Tiles.labelInPlace(money, label, firm, closed, vertices, k, tuning, seed);
+    int found = tiles.labelInPlace(money, label, firm, closed);
     if (found > 0) {
       cover.adopt(closed + found);
       // A community that no tile has found must stay free, and not scatter over those found.

@@ -58,16 +58,22 @@ public final class Runs {
 
   /** As {@link Multilevel#cluster}. Collective. */
   public static Solution cluster(
-      Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress) {
+      Graph graph,
+      Survey survey,
+      Islands islands,
+      int k,
+      HeadStart tiles,
+      long seed,
+      Progress progress) {
     if (Effort.isLarge(graph)) {
-      return Multilevel.cluster(graph, survey, islands, k, seed, progress);
+      return Multilevel.cluster(graph, survey, islands, k, tiles, seed, progress);
     }
     Runs all = new Runs(graph);
     boolean fitsK = false;
     for (int run = 0; run < MOST_RUNS && (run < CORNERS || !all.agree()); run++) {
       long own = run == 0 ? seed : Hashing.mix(seed, ~run);
       Multilevel.Outcome outcome =
-          Multilevel.run(graph, survey, islands, k, own, tuning(run), progress);
+          Multilevel.run(graph, survey, islands, k, tiles, own, tuning(run), progress);
       if (run == 0 && !outcome.wasInDoubt()) {
         return outcome.solution();
       }

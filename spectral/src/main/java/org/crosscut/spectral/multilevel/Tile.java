@@ -2,7 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
-import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.tuning.Tuning;
 
@@ -10,13 +10,15 @@ import org.crosscut.spectral.tuning.Tuning;
  * Finds the communities of one of the {@link Tiles}. {@link Patches} are merged into a few regions
  * for each cluster, votes make those pure, and the {@link Siblings} among them are joined.
  *
- * @param cluster the vertices in a mean cluster
- * @param block the rows in a usual block, of which the tile holds several; zero if it may not, and
- *     so may have cut through a family of close communities
+ * @param cluster the rows of a mean cluster that take part
+ * @param block as in {@link Tiles.Cut}
  */
 record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   /** A vertex belongs in a tile, or in a community, that has this share of its votes. */
   static final float QUORUM = 1f / 3;
+
+  /** Smaller clusters are found after a few turns anyway, and a tile would have too many. */
+  private static final int FEWEST_IN_CLUSTER = 256;
 
   /** A tile in which fewer are at home would show its communities no better than the whole. */
   private static final double LEAST_SHARE_AT_HOME = 0.6;
@@ -70,12 +72,20 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
     static final Found NOTHING = new Found(new short[0], 0, new long[0], true);
   }
 
-  /** Searches so many rows, from one on. Only the {@link Regions#FREE} ones take part. */
-  Found search(Graph money, int[] label, int from, int length, long seed) {
-    if (graph.fill(money, label, from, length) <= LEAST_SHARE_AT_HOME) {
+  /** Fills a thread's copy with a tile's rows, and searches them. */
+  static Found search(TileGraph copy, Rows money, Tiles.Cut cut, Tuning tuning, long seed) {
+    if (cut.cluster() < FEWEST_IN_CLUSTER) {
       return Found.NOTHING;
     }
-    int atHome = graph.sizes(0)[TileGraph.OFFSET + Regions.FREE];
+    int offered = copy.fill(money, cut, tuning.processorInMeanDegrees());
+    int atHome = copy.sizes(0)[TileGraph.OFFSET + Regions.FREE];
+    double cluster = cut.cluster() * offered / cut.rows();
+    return atHome <= LEAST_SHARE_AT_HOME * offered || cluster < FEWEST_IN_CLUSTER / 2.0
+        ? Found.NOTHING
+        : new Tile(copy, cluster, cut.block(), tuning).search(atHome, seed);
+  }
+
+  private Found search(int atHome, long seed) {
     int patchSize = (int) Math.min(cluster / tuning.seedsACluster(), MOST_IN_PATCH);
     Patches patches = new Patches(graph, patchSize, seed);
     int count = joined(patches.nodes(patches.count()), atHome, 1, CALM_SHARE);

@@ -76,19 +76,23 @@ final class TileGraph {
   }
 
   /**
-   * Copies so many rows, from one on. The free ones that have {@link Tile#QUORUM} of their votes
-   * here are <em>at home</em>, and stay free. Returns their share of the free ones.
+   * Copies a tile's rows, and returns how many take part: all but leaves, and those that may be
+   * processors. Those that have {@link Tile#QUORUM} of their votes here are <em>at home</em>, and
+   * become free.
    */
-  double fill(Graph money, int[] outerLabel, int from, int length) {
+  int fill(Rows reader, Tiles.Cut cut, double processorInMeanDegrees) {
+    int from = cut.from();
+    int length = cut.rows();
     rows = length;
     heldOutCount = 0;
     start = IntArrays.ensureCapacity(start, length + 1, 0);
     label = ShortArrays.ensureCapacity(label, length, 0);
     allOfWord = Marks.none(length);
     nearOfWord = Marks.none(length);
-    Rows reader = money.rows();
     float scale = gauge(reader, from);
-    long offered = 0;
+    double most = cut.mostNeighbours();
+    long entries = 0;
+    int offered = 0;
     for (int v = 0; v < length; v += Graph.ROWS_A_CHUNK) {
       int count = Math.min(length - v, Graph.ROWS_A_CHUNK);
       reader.read(from + v, from + v + count);
@@ -100,9 +104,11 @@ final class TileGraph {
         rowsBegun[reader.start()[i]]++;
       }
       sift(reader.target(), reader.size(), from, v);
-      offered += finishRows(reader.start(), v, count, outerLabel, from);
+      entries += reader.size();
+      double longest = Math.max(most, processorInMeanDegrees * entries / (v + count));
+      offered += finishRows(reader.start(), v, count, (int) Math.max(2, longest));
     }
-    return (double) sizes(0)[OFFSET + Regions.FREE] / Math.max(1, offered);
+    return offered;
   }
 
   private void makeRoom(int entries) {
@@ -172,14 +178,14 @@ final class TileGraph {
     Arrays.fill(begun, 0, size + 1, 0);
   }
 
-  /** Returns how many of the chunk's rows were free. */
-  private int finishRows(int[] begin, int firstRow, int count, int[] outerLabel, int from) {
+  /** Returns how many of the chunk's rows take part. */
+  private int finishRows(int[] begin, int firstRow, int count, int longest) {
     int offered = 0;
     for (int i = 0, v = firstRow; i < count; i++, v++) {
       long sums = sumsBefore[begin[i + 1]] - sumsBefore[begin[i]];
       long near = sums >>> Integer.SIZE;
       long all = Integer.toUnsignedLong((int) sums);
-      boolean isFree = outerLabel[from + v] == Regions.FREE;
+      boolean isFree = Integer.compareUnsigned(begin[i + 1] - begin[i] - 2, longest - 2) <= 0;
       entry[start[v]] |= 1;
       start[v + 1] = keptBefore[begin[i + 1]];
       offered += isFree ? 1 : 0;

@@ -23,7 +23,6 @@ import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
-import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,7 +98,7 @@ class EffortTest {
         graph -> {
           int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
           long[] sure = Marks.none(graph.owned());
-          Tiles.labelInPlace(graph, label, sure, 0, vertices, k, Tuning.DEFAULT, 1);
+          HeadStart.of(graph, k, 1).labelInPlace(graph, label, Marks.none(graph.owned()), 0);
           return label;
         });
   }

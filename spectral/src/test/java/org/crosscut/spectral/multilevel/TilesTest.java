@@ -1,18 +1,22 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.base.Method;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
-import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,8 +48,7 @@ class TilesTest {
         edges,
         graph -> {
           int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
-          Tiles.labelInPlace(
-              graph, label, Marks.none(graph.owned()), 0, vertices, k, Tuning.DEFAULT, 1);
+          HeadStart.of(graph, k, 1).labelInPlace(graph, label, Marks.none(graph.owned()), 0);
           return label;
         });
   }
@@ -76,6 +79,37 @@ class TilesTest {
       long alike = Arrays.stream(label, first, first + size).filter(other -> other == own).count();
       assertTrue(own >= 0 && alike > 0.95 * size, alike + " in the community at " + first);
     }
+  }
+
+  /** The rows beyond those that are said to be whole are missing from the graph that is read. */
+  @Test
+  void tilesThatAreSearchedEarlyShowTheSame() {
+    Planted planted = new Planted(400, 400, 0.05, 1, 1);
+    int vertices = planted.vertices();
+    Partition one = Partition.even(vertices, 1);
+    Graph graph = Graph.build(Team.SOLO, one, List.of(planted.edges()));
+    int[] starts = {0, 80_400, vertices};
+    HeadStart early = new HeadStart(starts, vertices, 400, 1);
+    for (int rows = 0; rows < 80_000; rows += 4999) {
+      for (int stretch = 1; stretch >= 0; stretch--) {
+        int whole = Math.min(starts[stretch] + rows, starts[stretch + 1]);
+        int[] start = Vertices.map(vertices + 1, v -> graph.start()[Math.min(v, whole)]);
+        Graph part = Graph.ofRows(Team.SOLO, one, start, graph.target(), graph.weight());
+        early.advance(stretch, whole, part::rows);
+      }
+    }
+    int[] late = labels(new HeadStart(starts, vertices, 400, 1), graph);
+    assertTrue(planted.recovered(Vertices.map(vertices, v -> late[v] - Regions.FREE)) > 0.9);
+    // The first tile's rows are gone by now, so only an early search can have seen them.
+    int[] start = Vertices.map(vertices + 1, v -> graph.start()[Math.max(v, 10_000)]);
+    Graph rest = Graph.ofRows(Team.SOLO, one, start, graph.target(), graph.weight());
+    assertArrayEquals(late, labels(early, rest));
+  }
+
+  private static int[] labels(HeadStart tiles, Graph graph) {
+    int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
+    tiles.labelInPlace(graph, label, Marks.none(graph.owned()), 0);
+    return label;
   }
 
   @Test
