@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Sender = source:string profileAt:varint disjointFrom:Sources changedOver:u8 correct:u8
  *          unchecked:u8              0 refuses, 1 adds, 2 skips; plus 4 times the Recovery's code
  * rows   = Transfer{count}
+ * times  = second:u24{count}         of each row's day, or 0; see {@link Entry}
  * </pre>
  *
  * <p>Both digests are from SHA-256. The part and the file are written as their text, or as "".
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param banks how many had ever been members when it was read
  * @param departures how many of those had left
  * @param known the accounts that its rows may give by number
+ * @param times empty if no row has a time of day, or the site's level keeps none
  */
 record Batch(
     boolean guarded,
@@ -45,7 +47,8 @@ record Batch(
     int departures,
     int count,
     Prefix known,
-    byte[] rows)
+    byte[] rows,
+    byte[] times)
     implements Entry.Change {
   static final int KEY_DIGEST_BYTES = 12;
   private static final int A_DEPARTURE = 2 * Members.MAX_BANKS;
@@ -118,10 +121,11 @@ record Batch(
         members.left().size(),
         0,
         Prefix.EMPTY,
+        new byte[0],
         new byte[0]);
   }
 
-  static Batch read(ByteReader in, int tag) {
+  static Batch read(ByteReader in, int tag, byte[] times) {
     byte[] keyDigest = in.readRaw(KEY_DIGEST_BYTES);
     long bodyDigest = in.readLong();
     String currency = in.readString();
@@ -144,7 +148,40 @@ record Batch(
         members / A_DEPARTURE,
         in.readVarInt(),
         new Prefix(in.readVarInt(), in.readLong()),
-        in.readBytes());
+        in.readBytes(),
+        times);
+  }
+
+  Batch withoutTimes() {
+    return new Batch(
+        guarded,
+        revised,
+        keyDigest,
+        bodyDigest,
+        currency,
+        sender,
+        way,
+        part,
+        file,
+        banks,
+        departures,
+        count,
+        known,
+        rows,
+        new byte[0]);
+  }
+
+  boolean hasTimes() {
+    return times.length > 0;
+  }
+
+  static void writeSecond(ByteWriter times, int second) {
+    times.writeByte(second).writeByte(second >>> 8).writeByte(second >>> 16);
+  }
+
+  /** As {@link org.crosscut.ledger.rows.Facts#second} has it. */
+  int second(int row) {
+    return (times[3 * row] & 0xff) | (times[3 * row + 1] & 0xff) << 8 | times[3 * row + 2] << 16;
   }
 
   int payments() {
@@ -160,8 +197,9 @@ record Batch(
   @Override
   public byte[] encode() {
     int tag = revised ? Entry.REVISED_BATCH : guarded ? Entry.GUARDED_BATCH : Entry.BATCH;
-    ByteWriter out =
-        new ByteWriter(rows.length + 1024).writeByte(way.isKeyed() ? Entry.KEYED_BATCH : tag);
+    ByteWriter out = new ByteWriter(rows.length + times.length + 1024);
+    if (hasTimes()) out.writeByte(Entry.TIMED_BATCH).writeBytes(times);
+    out.writeByte(way.isKeyed() ? Entry.KEYED_BATCH : tag);
     out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest).writeString(currency);
     sender.write(out);
     out.writeString(way.name());

@@ -48,6 +48,10 @@ final class BatchParser {
 
   /** A batch, the line of each of its rows, and the first line that names its currency. */
   record Parsed(Batch batch, IntList lines, long currencyLine) {
+    Parsed withoutTimes() {
+      return new Parsed(batch.withoutTimes(), lines, currencyLine);
+    }
+
     /** Says which line the ledger has refused. */
     Refused locate(Refusal refusal) {
       if (refusal.cause().equals(Refusal.CURRENCY)) {
@@ -85,6 +89,11 @@ final class BatchParser {
   private final ByteWriter rows = new ByteWriter(1 << 10);
 
   private final IntList lines = new IntArrayList();
+
+  /** Up to the last row that has one. */
+  private final ByteWriter times = new ByteWriter();
+
+  private int timedRows;
   private final Currencies currencies = new Currencies();
   private final Transfer transfer = new Transfer();
   private final AccountId from = new AccountId();
@@ -216,7 +225,7 @@ final class BatchParser {
     encodeRows();
     shape.finish(lineEnds);
     meaning.finish(currencies);
-    if (spelledBytes > MAX_ENCODED_BYTES) {
+    if (spelledBytes + (timedRows == 0 ? 0 : 3L * lines.size()) > MAX_ENCODED_BYTES) {
       throw new BadBatch("the batch has too many rows to name; send it in two halves");
     }
   }
@@ -274,6 +283,7 @@ final class BatchParser {
             terms.unchecked(),
             guarded && changes == null ? terms.recovery() : Recovery.NONE);
     FileLoad file = terms.file();
+    if (timedRows > 0) padTimes(lines.size());
     boolean afterALoss = sender.recovery().turn() != Recovery.Turn.SURE;
     Batch batch =
         new Batch(
@@ -290,7 +300,8 @@ final class BatchParser {
             members.left().size(),
             lines.size(),
             known == null ? Prefix.EMPTY : known.prefix(),
-            encoded.toArray());
+            encoded.toArray(),
+            times.toArray());
     return new Parsed(batch, lines, currencies.firstLine());
   }
 
@@ -379,6 +390,11 @@ final class BatchParser {
     transfer.leftBank = left && guarded ? other : Transfer.NO_BANK;
     transfer.role = role;
     transfer.day = facts.day();
+    if (facts.second() != Facts.NO_TIME && guarded) {
+      padTimes(lines.size() - 1);
+      Batch.writeSecond(times, facts.second());
+      timedRows++;
+    }
     if (named) {
       name(facts, payer, payee, payeeBank == members.self());
     }
@@ -398,6 +414,10 @@ final class BatchParser {
         payee.to,
         role.knowsPayee());
     transfer.amount.write(rows, false);
+  }
+
+  private void padTimes(int upToRow) {
+    for (; timedRows < upToRow; timedRows++) Batch.writeSecond(times, Facts.NO_TIME);
   }
 
   private void name(Facts facts, AccountId payer, AccountId payee, boolean payeeIsHere) {

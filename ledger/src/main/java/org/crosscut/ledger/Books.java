@@ -12,11 +12,13 @@ import java.util.function.Supplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Bins.Bin;
+import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Prefix;
 import org.crosscut.ledger.store.Scratch;
+import org.crosscut.ledger.store.SumSearch;
 import org.crosscut.ledger.store.Tally;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +116,21 @@ public final class Books implements AutoCloseable {
 
   public boolean isErased(int bin) {
     return bins.get(bin).erased;
+  }
+
+  /** If so, its sums no longer have a day. */
+  boolean isFolded(int bin) {
+    return bins.get(bin).isFolded();
+  }
+
+  /** All that are not erased, as a cut would number them. */
+  BinMap binsByDay() {
+    return bins.view(_ -> true);
+  }
+
+  /** As {@link PairStore#search}. */
+  SumSearch search(int partition, BinMap map) {
+    return pairs.search(partition, map);
   }
 
   /** A position by which all the bin's rows had been logged. */

@@ -361,6 +361,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
         row -> {
           Revision revision = revisionOf(row);
           row.day = revision == null ? row.day : revision.day;
+          row.check = slots.check(slotOf[row.index]);
           row.bin = revision == null ? NONE : revision.bin;
           row.version = revision == null ? row.version : revision.version;
         },
@@ -408,7 +409,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     Shelf shelf = slots.shelf(slot);
     SavedRow saved = shelf == null ? null : SavedRow.read(slots.value(slot));
     if (shelf != null && saved != null && revision.replaced && saved.payment()) {
-      postings.remove(shelf.bin, saved, revision.otherBank);
+      postings.remove(shelf.bin, saved, revision.otherBank, slots.check(slot));
     }
     if (standing[slot] != NONE) return;
     if (revision.replaced) {

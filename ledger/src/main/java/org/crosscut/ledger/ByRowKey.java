@@ -316,6 +316,7 @@ final class ByRowKey extends Decision {
           Standing entry = entries.get(slotOf[row.index]);
           row.day = entry.day;
           row.bin = entry.bin;
+          row.check = slots.check(slotOf[row.index]);
         },
         (row, bin, payer, payee) -> {
           int slot = slotOf[row.index];
@@ -333,7 +334,8 @@ final class ByRowKey extends Decision {
     if (!entry.isChanged) return;
     SavedRow saved = entry.saved;
     if (saved != null && entry.isReplaced) {
-      postings.remove(Objects.requireNonNull(slots.shelf(slot)).bin, saved, entry.otherBank);
+      int bin = Objects.requireNonNull(slots.shelf(slot)).bin;
+      postings.remove(bin, saved, entry.otherBank, slots.check(slot));
     }
     if (entry.row != NONE) return;
     if (saved != null && !entry.isReplaced) {

@@ -13,8 +13,8 @@ import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
  * One entry of a bank's log, version 4, or 5 if it has a sweep, 6 with the tag 6 or 7, 7 with the
- * tag 8, and 8 with the tag 9. Its first byte is the length of the format's name, which is below 64
- * as the ledger's entries must be.
+ * tag 8, and 8 with a later one. Its first byte is the length of the format's name, which is below
+ * 64 as the ledger's entries must be.
  *
  * <pre>
  * Entry  = Envelope(Stamp Record*)
@@ -27,6 +27,8 @@ import org.crosscut.base.codec.UnsupportedFormat;
  *        | 7:u8                                                    the guards begin
  *        | 8:u8 Batch                                              a {@linkplain Batch#revised revised} one
  *        | 9:u8 Batch                                              one of changes, by their row keys
+ *        | 10:u8 times:bytes Record                                a batch, and its rows' times of day
+ *        | 11:u8 days:varint                                       how long those are kept
  * Sources = count:varint name:string{count}
  * </pre>
  *
@@ -50,9 +52,11 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final int GUARDS = 7;
   static final int REVISED_BATCH = 8;
   static final int KEYED_BATCH = 9;
+  static final int TIMED_BATCH = 10;
+  private static final int TIMED_DAYS = 11;
 
   /** One record. */
-  sealed interface Change permits Batch, Source, Currency, Limit, Sweep, Guards {
+  sealed interface Change permits Batch, Source, Currency, Limit, Sweep, Guards, TimedDays {
     /** With its tag. */
     byte[] encode();
   }
@@ -81,6 +85,13 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     }
   }
 
+  record TimedDays(int days) implements Change {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().writeByte(TIMED_DAYS).writeVarInt(days).toArray();
+    }
+  }
+
   /**
    * Has the ledger forget the ids that it no longer needs. It has no effect while a cut is held.
    */
@@ -101,7 +112,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
 
   private static int versionOf(byte[] change) {
     return switch (change[0]) {
-      case KEYED_BATCH -> NEWEST;
+      case KEYED_BATCH, TIMED_BATCH, TIMED_DAYS -> NEWEST;
       case REVISED_BATCH -> VERSION_OF_REVISIONS;
       case GUARDED_BATCH, GUARDS -> VERSION_OF_GUARDS;
       case SWEEP -> VERSION_OF_SWEEPS;
@@ -133,7 +144,13 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
       int tag = in.readByte();
       changes.add(
           switch (tag) {
-            case BATCH, GUARDED_BATCH, REVISED_BATCH, KEYED_BATCH -> Batch.read(in, tag);
+            case BATCH, GUARDED_BATCH, REVISED_BATCH, KEYED_BATCH ->
+                Batch.read(in, tag, new byte[0]);
+            case TIMED_BATCH -> {
+              byte[] times = in.readBytes();
+              yield Batch.read(in, in.readByte(), times);
+            }
+            case TIMED_DAYS -> new TimedDays(in.readVarInt());
             case GUARDS -> new Guards();
             case SOURCE -> new Source(in.readString(), in.readString(), readSources(in));
             case CURRENCY -> new Currency(in.readString());

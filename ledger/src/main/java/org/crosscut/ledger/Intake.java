@@ -78,7 +78,10 @@ public final class Intake {
     log = new GroupCommit(append, ledger::stamp);
   }
 
-  /** Has changes and row keys wait until the site's level allows {@link Levels#FOURTH}. */
+  /**
+   * Has changes, row keys and times of day wait until the site's level allows {@link
+   * Levels#FOURTH}.
+   */
   public void takeChangesOnce(BooleanSupplier allowed) {
     this.mayChange = allowed;
   }
@@ -272,6 +275,17 @@ public final class Intake {
     log.commit(new Entry.Limit(names).encode());
   }
 
+  /** Sets for how many booking days, before the newest, rows keep their times. 0 keeps none. */
+  public void keepTimes(int days) {
+    if (days < 0 || days > TimedRows.MOST_DAYS) {
+      throw new BadBatch("times of day are kept for 0 to " + TimedRows.MOST_DAYS + " days");
+    }
+    if (!mayChange.getAsBoolean()) {
+      throw new Unavailable("times of day are kept from level " + Levels.FOURTH + " on");
+    }
+    log.commit(new Entry.TimedDays(days).encode());
+  }
+
   private <T> T withRoom(byte[] csv, Supplier<T> work) {
     if (csv.length > MAX_BATCH_BYTES) {
       throw new TooLarge();
@@ -340,7 +354,7 @@ public final class Intake {
           coldStart.parse(
               csv.length, () -> BatchParser.parse(members, true, key, csv, terms, source, known));
       if (parsed.batch().way().isKeyed()) requireLevelOfChanges();
-      return parsed;
+      return mayChange.getAsBoolean() ? parsed : parsed.withoutTimes();
     } catch (BadBatch bad) {
       // Until then no key can be declared, and a feed must not give its batch up.
       if (bad.lacksRowKey()) requireLevelOfChanges();

@@ -44,6 +44,8 @@ public final class Ledger implements AutoCloseable {
   private final int memtableRows;
   private final Stamper stamper;
 
+  private final RecentPayments recent = new RecentPayments(this);
+
   private volatile LedgerState state;
   private volatile Consumer<Throwable> onDamage = _ -> {};
 
@@ -193,7 +195,17 @@ public final class Ledger implements AutoCloseable {
     return state.names.lastCount();
   }
 
-  /** Takes one step of a {@link DryRun}, between two entries. */
+  /** Single payments, for traces. */
+  public RecentPayments recent() {
+    return recent;
+  }
+
+  /** For those of its parts that any thread may ask. */
+  LedgerState now() {
+    return state;
+  }
+
+  /** Takes one step of a {@link DryRun} or a search, between two entries. */
   synchronized <T> T between(Function<LedgerState, T> step) {
     return step.apply(state);
   }

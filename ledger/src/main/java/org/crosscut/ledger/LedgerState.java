@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 7, 9 once it is guarded, or 10 once it has had changes,
- * beside the files that it names:
+ * the file {@code ledger.manifest}, version 7, 9 once it is guarded, 10 once it has had changes, or
+ * 11 once it has had times, beside the files that it names:
  *
  * <pre>
  * Manifest = Envelope(Books [AccountsAhead] Peers currency:string Watermark Sources Ways Loads
- *                     KeyTable SavedNames)
+ *                     KeyTable SavedNames [hasChanges:u8 TimedRows])
  * </pre>
  */
 final class LedgerState implements AutoCloseable {
@@ -31,7 +31,9 @@ final class LedgerState implements AutoCloseable {
   private static final int VERSION_OF_REVISIONS = 9;
 
   /** Its names may be row keys and claims, which release 0.6 would misread. */
-  private static final int NEWEST = 10;
+  private static final int VERSION_OF_CHANGES = 10;
+
+  private static final int NEWEST = 11;
 
   /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
@@ -45,10 +47,15 @@ final class LedgerState implements AutoCloseable {
   final KeyTable keys;
   final SavedNames names;
   final EarlyReceipts earlyReceipts;
+  final TimedRows timed;
   final Sources sources = new Sources();
   final Ways ways = new Ways();
   final Loads loads = new Loads();
   final Postings.Block block = new Postings.Block();
+
+  /** Replaced whenever accounts are numbered anew. */
+  ArmedAccounts.Bell bell = new ArmedAccounts.Bell();
+
   volatile Watermark watermark = Watermark.ofRowsAlone(0);
   private volatile String currency = "";
 
@@ -67,6 +74,7 @@ final class LedgerState implements AutoCloseable {
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
     names = new SavedNames(scratch, memtableRows, books, () -> guarded);
+    timed = new TimedRows(books, scratch, memtableRows);
     earlyReceipts =
         new EarlyReceipts(names, books, scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY));
   }
@@ -74,6 +82,7 @@ final class LedgerState implements AutoCloseable {
   /** Takes in the time that an entry proves. This comes before the entry's other effects. */
   void age(long position, Stamp stamp) {
     books.age(position, stamp);
+    timed.age();
     keys.forgetOld();
     if (loads.isFull()) loads.forgetStreamsUpTo(books.ages().olderThan(KeyTable.KEPT_MILLIS));
     names.keepWithinLimit(stamp);
@@ -89,6 +98,10 @@ final class LedgerState implements AutoCloseable {
       case Entry.Source source -> sources.set(source, position);
       case Entry.Currency adopted -> adoptCurrency(adopted.code());
       case Entry.Limit limit -> names.limit(limit.names());
+      case Entry.TimedDays days -> {
+        guard();
+        timed.keep(days.days());
+      }
       case Entry.Sweep sweep -> sweep(sweep.leftBanks());
     }
     return Verdict.done(position);
@@ -105,6 +118,7 @@ final class LedgerState implements AutoCloseable {
     if (books.canSweep(leftBanks)) {
       ways.sweep(books.accounts().extent());
       books.sweep(leftBanks);
+      bell = new ArmedAccounts.Bell();
     }
   }
 
@@ -257,6 +271,7 @@ final class LedgerState implements AutoCloseable {
   /** Only a cut erases rows, so only here does what was known of them go too. */
   void cut(long round, long position, Stamp stamp, int windowDays, Clocks clocks) {
     books.cut(round, position, stamp, windowDays, clocks, peers.totals());
+    timed.forgetOld();
     names.forgetErased(stamp);
     books.releaseAccounts(names::hasShelf);
     ways.forget(bin -> books.isErased(bin) && books.lastPosition(bin) <= names.agedUpTo());
@@ -267,7 +282,8 @@ final class LedgerState implements AutoCloseable {
   }
 
   boolean compact() {
-    return books.compact() && keys.isTidy() && names.table().isTidy();
+    boolean hasTidyTimes = timed.compact();
+    return books.compact() && hasTidyTimes && keys.isTidy() && names.table().isTidy();
   }
 
   void checkpoint(Path folder) throws IOException {
@@ -282,7 +298,11 @@ final class LedgerState implements AutoCloseable {
     if (guarded) loads.writeChangeFiles(manifest);
     keys.checkpoint(folder, manifest);
     names.checkpoint(folder, manifest);
-    int version = hasChanges ? NEWEST : guarded ? VERSION_OF_REVISIONS : VERSION;
+    int version = hasChanges ? VERSION_OF_CHANGES : guarded ? VERSION_OF_REVISIONS : VERSION;
+    if (timed.isUsed()) {
+      timed.checkpoint(folder, manifest.writeBoolean(hasChanges));
+      version = NEWEST;
+    }
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, version, manifest.toArray()));
   }
 
@@ -302,15 +322,20 @@ final class LedgerState implements AutoCloseable {
     sources.read(manifest, guarded);
     ways.read(manifest, guarded);
     loads.read(manifest, guarded);
-    hasChanges = version == NEWEST;
+    hasChanges = version == VERSION_OF_CHANGES;
     if (version >= VERSION_OF_REVISIONS) loads.readChangeFiles(manifest);
     keys.restore(folder, manifest);
     names.restore(folder, manifest);
+    if (version == NEWEST) {
+      hasChanges = manifest.readBoolean();
+      timed.restore(folder, manifest);
+    }
     manifest.expectEnd();
   }
 
   @Override
   public void close() {
+    timed.close();
     books.close();
     names.close();
     earlyReceipts.close();

@@ -101,6 +101,11 @@ final class NameSlots {
     return size;
   }
 
+  /** A byte of the slot's name. */
+  int check(int slot) {
+    return (int) lows[slot] & 0xff;
+  }
+
   /** Looks all up. It needs no lock. */
   void find() throws IOException {
     shelves = new int[size];

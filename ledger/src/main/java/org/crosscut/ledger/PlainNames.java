@@ -318,7 +318,10 @@ final class PlainNames {
 
   /** Comes after the rows. */
   void post(Postings postings) {
-    taken.values().forEach(each -> postings.remove(each.shelf.bin, each.row, each.otherBank));
+    taken
+        .values()
+        .forEach(each ->
+            postings.remove(each.shelf.bin, each.row, each.otherBank, slots.check(each.slot)));
     deleted.forEach((slot, day) -> {
       if (slots.shelf(slot) != null && SavedRow.read(slots.value(slot)).mark() == mark) return;
       put(

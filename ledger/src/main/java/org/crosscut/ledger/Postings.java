@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.rows.Digests;
+import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Extent;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ final class Postings {
     final Rows owned = new Rows();
     final Rows outside = new Rows();
     final boolean isAhead;
+    boolean keepsTimes;
 
     Day(int day, int bin, boolean isAhead) {
       this.day = day;
@@ -78,6 +80,7 @@ final class Postings {
   private final Int2ObjectMap<Day> days = new Int2ObjectLinkedOpenHashMap<>();
   private final Peers.Changes peers;
   private final Digests digests = new Digests();
+  private final boolean isArmed;
   private int unmarked;
   private @Nullable Day lastDay;
   private int lastKey;
@@ -89,6 +92,7 @@ final class Postings {
     this.position = position;
     this.stamp = stamp;
     books = state.books;
+    isArmed = !state.bell.isSilent();
     order = books.accounts().extent();
     state.peers.extendTo(batch.banks());
     peers = state.peers.new Changes();
@@ -128,7 +132,9 @@ final class Postings {
     if (!batch.guarded()) {
       var _ = books.accountsOf(bin);
     }
-    return new Day(day, bin, batch.guarded() && books.isBookedAhead(bin));
+    Day opened = new Day(day, bin, batch.guarded() && books.isBookedAhead(bin));
+    opened.keepsTimes = batch.hasTimes() && state.timed.admits(bin, stamp);
+    return opened;
   }
 
   /** An undated bin that is not today's. Its key is one that no booking day can have. */
@@ -215,10 +221,31 @@ final class Postings {
       case TO_OUTSIDER -> books.addOutside(day.bin, payer, false, amount);
       case FROM_OUTSIDER -> books.addOutside(day.bin, payee, true, amount);
     }
+    if (isArmed) ring(row.role, payer, payee);
+    if (day.keepsTimes) addTime(row, day.bin, payer, payee);
+  }
+
+  private void addTime(Transfer row, int bin, int payer, int payee) {
+    int second = batch.second(row.index);
+    // A later row of this batch may have made the day too old.
+    if (second == Facts.NO_TIME || !state.timed.has(bin)) return;
+    int bank = row.bank(row.payerAt);
+    boolean isLocal = row.role == Role.OWNED && bank == row.bank(row.payeeAt);
+    state.timed.add(bin, second, row.role, bank, isLocal, payer, payee, row.amount, row.check);
+  }
+
+  private void ring(Role role, int payer, int payee) {
+    if (role.knowsPayer()) state.bell.ring(payer);
+    if (role.knowsPayee()) state.bell.ring(payee);
   }
 
   /** Takes a saved payment out of its own bin, so that it leaves a window exactly. */
   void remove(int bin, SavedRow row, int payerBank) {
+    remove(bin, row, payerBank, 0);
+  }
+
+  /** The same for one that was added with that {@link Transfer#check}. */
+  void remove(int bin, SavedRow row, int payerBank, int check) {
     if (row.role().knowsPayer()) books.ahead().remove(bin, row.payer());
     if (row.role().knowsPayee()) books.ahead().remove(bin, row.payee());
     BigDecimal negative = row.amount().toBigDecimal().negate();
@@ -239,6 +266,24 @@ final class Postings {
       case TO_OUTSIDER -> books.removeOutside(bin, row.payer(), false, row.amount());
       case FROM_OUTSIDER -> books.removeOutside(bin, row.payee(), true, row.amount());
     }
+    ring(row.role(), row.payer(), row.payee());
+    if (state.timed.has(bin)) removeTime(bin, row, payerBank, check);
+  }
+
+  private void removeTime(int bin, SavedRow row, int payerBank, int check) {
+    Accounts accounts = books.accounts();
+    boolean isLocal =
+        row.role() == Role.OWNED && accounts.bank(row.payer()) == accounts.bank(row.payee());
+    state.timed.add(
+        bin,
+        TimedRows.TAKEN_BACK,
+        row.role(),
+        payerBank,
+        isLocal,
+        row.payer(),
+        row.payee(),
+        row.amount(),
+        check);
   }
 
   /** Self-transfers and zero amounts are counted, and are in no sum. */

@@ -146,6 +146,17 @@ final class SavedNames implements AutoCloseable {
         .toList();
   }
 
+  /** The newest booking days that have names, at most so many. */
+  List<Integer> newestDays(int most) {
+    return byNumber.values().stream()
+        .map(shelf -> shelf.day)
+        .filter(day -> day != Bins.UNDATED)
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .limit(most)
+        .toList();
+  }
+
   boolean hasShelf(int bin) {
     return Shelf.Kind.BY_CODE.stream().anyMatch(kind -> byBin.containsKey(kind.keyOf(bin)));
   }

@@ -180,6 +180,9 @@ final class Transfer {
   /** While it is posted: the earlier bin that it goes to, or -1. */
   int bin = -1;
 
+  /** While it is posted: a byte of the name by which it may be taken back, or 0. */
+  int check;
+
   /**
    * In a file with no ids: whether it is another transfer than any equal one that is saved. Among
    * rows with ids: whether it has none, and is named by its content.
@@ -334,6 +337,7 @@ final class Transfer {
     corrects = (marks & CORRECTS) != 0;
     beforeChangeover = (marks & BEFORE_CHANGEOVER) != 0;
     bin = -1;
+    check = 0;
     again = (marks & AGAIN) != 0;
     payerAt = skipAccount(in);
     payeeAt = skipAccount(in);

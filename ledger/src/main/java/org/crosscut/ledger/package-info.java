@@ -28,6 +28,11 @@
  * logging. A {@code Cut} is a set of bins. It gives its sums a {@code Shard} at a time, which
  * {@link org.crosscut.ledger.DaySums} can read by day. {@code Mirrors} has the keys of mirrors.
  *
+ * <p><b>For traces.</b> {@code TimedRows} has the recent rows with a time of day. {@link
+ * org.crosscut.ledger.RecentPayments} finds payments by an {@code IdSearch} and an {@code
+ * AccountReading}, less reversals by {@code Netting}, for the rule in {@link
+ * org.crosscut.ledger.trace}. {@link org.crosscut.ledger.ArmedAccounts} tells of new ones.
+ *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and
  * {@link org.crosscut.ledger.Shards} that a {@code ShardReader} turns into edges under a {@link

@@ -107,7 +107,16 @@ final class RowForm {
   byte[] asTombstone(Posting row) {
     Facts facts = row.facts();
     Facts bare =
-        new Facts("", Facts.UNDATED, facts.version(), false, false, false, false, facts.change());
+        new Facts(
+            "",
+            Facts.UNDATED,
+            Facts.NO_TIME,
+            facts.version(),
+            false,
+            false,
+            false,
+            false,
+            facts.change());
     return textOf(new Posting(Transfer.NONE, "", "0", "", bare, row.line(), null)).getBytes(UTF_8);
   }
 
@@ -157,7 +166,7 @@ final class RowForm {
         lastDay = facts.day();
         lastDate = lastDay == Facts.UNDATED ? "" : LocalDate.ofEpochDay(lastDay).toString();
       }
-      text.add(lastDate);
+      text.add(facts.second() == Facts.NO_TIME ? lastDate : lastDate + clock(facts.second()));
     }
     if (hasVersions()) {
       text.add(facts.version() == Facts.NO_VERSION ? "" : Long.toString(facts.version()));
@@ -168,6 +177,15 @@ final class RowForm {
           .add(String.valueOf(change.sequence()))
           .add(wordFor(change.operation()));
     }
+  }
+
+  private static String clock(int second) {
+    char[] clock = "T00:00:00".toCharArray();
+    for (int at = clock.length - 1, left = second; at > 0; at -= 3, left /= 60) {
+      clock[at] = (char) ('0' + left % 10);
+      clock[at - 1] = (char) ('0' + left % 60 / 10);
+    }
+    return new String(clock);
   }
 
   private static String wordFor(Operation operation) {

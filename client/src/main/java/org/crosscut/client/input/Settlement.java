@@ -184,8 +184,10 @@ public final class Settlement implements AutoCloseable {
     String own = new String(row, from, length, UTF_8);
     String start = hasVersions() ? own.substring(0, own.lastIndexOf(',')) : own;
     if (notes.day(line) != Facts.UNDATED) {
-      start =
-          start.substring(0, start.lastIndexOf(',') + 1) + LocalDate.ofEpochDay(notes.day(line));
+      int field = start.lastIndexOf(',') + 1;
+      String date = LocalDate.ofEpochDay(notes.day(line)).toString();
+      // Its own may have a time of day.
+      if (!start.startsWith(date, field)) start = start.substring(0, field) + date;
     }
     if (!hasVersions()) {
       return List.of(start);

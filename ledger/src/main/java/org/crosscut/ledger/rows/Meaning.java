@@ -5,6 +5,7 @@ import static org.crosscut.ledger.rows.Misread.show;
 
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Meaning {
                   + "|(trans(action|fer)?|txn?|trx|payment|pmt|entry|booking|endtoend|e2e|instr(uction)?)(id|no|nr|num|number|uuid|key)")
           .asMatchPredicate();
 
+  private static final int DAY_SECONDS = 86_400;
   private static final int MOST_REMEMBERED_DATES = 4096;
 
   /** A voter keeps every booking day in its heap, and 9999-12-31 stands for no day at all. */
@@ -73,7 +75,7 @@ public final class Meaning {
   private final String lackOfKey;
   private final List<CreditWatch> creditWatches = new ArrayList<>();
   private final List<StatusWatch> statusWatches = new ArrayList<>();
-  private final Map<String, Integer> days = new HashMap<>();
+  private final Map<String, Long> days = new HashMap<>();
   private final Direction meaningOfYes;
   private final boolean readsMarks;
   private LeftOut leftOut = LeftOut.NO_PAYMENT;
@@ -203,7 +205,8 @@ public final class Meaning {
 
   /** For a change whose row cannot be read, or is left out. It is then a tombstone. */
   public Facts bare(Row row, Change change) {
-    return new Facts("", Facts.UNDATED, versionOfChange(row), false, false, false, false, change);
+    return new Facts(
+        "", Facts.UNDATED, Facts.NO_TIME, versionOfChange(row), false, false, false, false, change);
   }
 
   /**
@@ -249,7 +252,8 @@ public final class Meaning {
       }
       named = false;
     }
-    int day = day(row);
+    long booked = booked(row);
+    int day = dayOf(booked);
     if (day == Facts.UNDATED && needsDay()) {
       if (!payment) {
         return leave(LeftOut.NO_PAYMENT);
@@ -267,6 +271,7 @@ public final class Meaning {
     return new Facts(
         named ? id(row, layout.field(Column.TRANSACTION_ID)) : "",
         day,
+        Math.floorMod(booked, DAY_SECONDS),
         isPlain ? version(row) : versionOfChange(row),
         payment,
         swapped,
@@ -420,11 +425,26 @@ public final class Meaning {
 
   /** A row's booking day, as {@link Facts#day} has it. */
   public int day(Row row) {
+    return dayOf(booked(row));
+  }
+
+  private static int dayOf(long booked) {
+    return (int) Math.floorDiv(booked, DAY_SECONDS);
+  }
+
+  /** In seconds since 1970. */
+  private long booked(Row row) {
     String text = row.bare(layout.field(Column.BOOKING_DATE)).strip();
     if (text.isEmpty()) {
-      return Facts.UNDATED;
+      return (long) Facts.UNDATED * DAY_SECONDS;
     }
-    Integer known = days.get(text);
+    // The rows of a day share a date, but hardly a time.
+    int clock = profile.dateFormat() == null ? Times.isoClock(text) : -1;
+    return clock < 0 ? booked(row, text, text) : booked(row, text.substring(0, 10), text) + clock;
+  }
+
+  private long booked(Row row, String text, String whole) {
+    Long known = days.get(text);
     if (known != null) {
       return known;
     }
@@ -434,20 +454,20 @@ public final class Meaning {
           row,
           ("the booking date %s is no date, or has several readings. Write it as 2027-03-31, or give"
                   + " its form, as with %s")
-              .formatted(show(text), medium.declare("date_format", "dd/MM/yyyy")));
+              .formatted(show(whole), medium.declare("date_format", "dd/MM/yyyy")));
     }
     if (time.getYear() < FIRST_YEAR || time.getYear() > LAST_YEAR) {
       throw refusal(
           row,
           "the booking date %s is not between the years %d and %d. Leave it empty if the day is unknown"
-              .formatted(show(text), FIRST_YEAR, LAST_YEAR));
+              .formatted(show(whole), FIRST_YEAR, LAST_YEAR));
     }
-    int day = (int) time.toLocalDate().toEpochDay();
+    long booked = time.toEpochSecond(ZoneOffset.UTC);
     if (days.size() == MOST_REMEMBERED_DATES) {
       days.clear();
     }
-    days.put(text, day);
-    return day;
+    days.put(text, booked);
+    return booked;
   }
 
   /** It is only held against a plain row's, which has no wider one. */

@@ -78,6 +78,34 @@ final class Times {
     return time == null || time.getYear() < 1 || time.getYear() > 9999 ? null : time;
   }
 
+  /**
+   * The second of the day in a text such as {@code 2027-03-31T12:00:00.5Z}, whose first ten
+   * characters are then its date. -1 if it has another form or zone.
+   */
+  static int isoClock(String text) {
+    int end = text.length() - (text.endsWith("Z") ? 1 : 0);
+    if (end < 19 || end == 20 || end > 29 || !isPlainIso(text)) return -1;
+    if ((text.charAt(10) != 'T' && text.charAt(10) != ' ') || (end > 19 && text.charAt(19) != '.'))
+      return -1;
+    for (int at = 20; at < end; at++) {
+      if (text.charAt(at) < '0' || text.charAt(at) > '9') return -1;
+    }
+    int hour = twoDigits(text, 11);
+    int minute = twoDigits(text, 14);
+    int second = twoDigits(text, 17);
+    boolean isClock = text.charAt(13) == ':' && text.charAt(16) == ':';
+    return isClock && hour < 24 && minute < 60 && second < 60
+        ? 3600 * hour + 60 * minute + second
+        : -1;
+  }
+
+  /** Or 100, if they are not. */
+  private static int twoDigits(String text, int at) {
+    int tens = text.charAt(at) - '0';
+    int ones = text.charAt(at + 1) - '0';
+    return tens < 0 || tens > 9 || ones < 0 || ones > 9 ? 100 : 10 * tens + ones;
+  }
+
   static long micros(LocalDateTime time) {
     return ChronoUnit.MICROS.between(YEAR_ONE, time);
   }

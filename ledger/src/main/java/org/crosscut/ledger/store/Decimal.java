@@ -174,15 +174,16 @@ public final class Decimal {
     return value.toBigDecimal();
   }
 
-  boolean isWide() {
+  /** If so, its units do not fit a long. */
+  public boolean isWide() {
     return wide != null;
   }
 
-  long units() {
+  public long units() {
     return units;
   }
 
-  int scale() {
+  public int scale() {
     return scale;
   }
 }

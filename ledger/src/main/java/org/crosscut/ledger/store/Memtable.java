@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Recent rows, unsorted, in one array for each partition. Adding a row is three stores, and each
@@ -67,12 +68,19 @@ final class Memtable {
     for (int partition = 0; partition < runs.length; partition++) {
       int used = usedLongs[partition];
       System.arraycopy(rows[partition], 0, room, 0, used);
-      runs[partition] = toRun(sort(room, spare, used), used);
+      runs[partition] = toRun(sort(room, spare, used), used, wideRows);
     }
     return runs;
   }
 
-  private byte[] toRun(long[] sorted, int used) {
+  /** One partition as it is now. Sorting it may wait, and be done by another thread. */
+  Supplier<byte[]> run(int partition) {
+    long[] copy = Arrays.copyOf(rows[partition], usedLongs[partition]);
+    List<Wide> wide = List.copyOf(wideRows);
+    return () -> toRun(sort(copy.clone(), new long[copy.length], copy.length), copy.length, wide);
+  }
+
+  private static byte[] toRun(long[] sorted, int used, List<Wide> wideRows) {
     Run.Writer run = new Run.Writer(4 * used);
     Decimal amount = new Decimal();
     for (int at = 0; at < used; at += LONGS_A_ROW) {
@@ -90,7 +98,7 @@ final class Memtable {
   }
 
   /** Radix sort by key, lowest byte first, skipping bits that no key uses. */
-  private static long[] sort(long[] unsorted, long[] room, int used) {
+  static long[] sort(long[] unsorted, long[] room, int used) {
     long unsortedBits = 0;
     for (int at = 0; at < used; at += LONGS_A_ROW) {
       unsortedBits |= unsorted[at];

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -172,6 +173,19 @@ public final class PairStore implements AutoCloseable {
     synchronized (this) {
       return new Sums(runs, kept);
     }
+  }
+
+  /** For the thread that writes, or one that keeps it waiting. It reads no file yet. */
+  public SumSearch search(int partition, BinMap map) {
+    if (closed) throw new Unavailable("the ledger is being restored or closed");
+    List<Supplier<Run.Reader>> runs = new ArrayList<>();
+    for (Memtable memtable : memtables.values()) {
+      Supplier<byte[]> run = memtable.run(partition);
+      runs.add(() -> new Run.Reader(run.get(), map));
+    }
+    Runnable leave = readers.enter();
+    current().forEach(segment -> runs.add(() -> new Run.Reader(segment.pieces(partition), map)));
+    return new SumSearch(runs, leave);
   }
 
   private synchronized List<Segment> current() {

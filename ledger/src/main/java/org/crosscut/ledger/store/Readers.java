@@ -16,16 +16,21 @@ final class Readers {
 
   /** The reading must find its files afresh, and keep nothing of their mappings. */
   <T> T during(Supplier<T> reading) {
+    Runnable leave = enter();
+    try {
+      return reading.get();
+    } finally {
+      leave.run();
+    }
+  }
+
+  /** The same for a reading that lasts until the result is run, once. */
+  Runnable enter() {
     while (true) {
       AtomicInteger joined = present;
       joined.incrementAndGet();
-      try {
-        if (joined == present) {
-          return reading.get();
-        }
-      } finally {
-        joined.decrementAndGet();
-      }
+      if (joined == present) return joined::decrementAndGet;
+      joined.decrementAndGet();
     }
   }
 

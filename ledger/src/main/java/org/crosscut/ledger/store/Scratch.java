@@ -121,7 +121,11 @@ public final class Scratch {
    */
   public static void verify(Path file) throws IOException {
     switch (extension(file)) {
-      case Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION, NumberSet.EXTENSION ->
+      case Segment.EXTENSION,
+          RecordFile.EXTENSION,
+          PageFile.EXTENSION,
+          HashFile.EXTENSION,
+          NumberSet.EXTENSION ->
           BlockFile.verify(file);
       case NameFile.EXTENSION -> NameFile.verify(file);
       default -> Envelope.check("the file", Files.readAllBytes(file));
@@ -132,6 +136,7 @@ public final class Scratch {
   public static boolean isCheckedAsRead(Path file) {
     return Set.of(
             Segment.EXTENSION,
+            RecordFile.EXTENSION,
             PageFile.EXTENSION,
             HashFile.EXTENSION,
             NameFile.EXTENSION,

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -32,9 +34,13 @@ final class Segment {
   static final String FORMAT = "crosscut.segment";
   static final int VERSION = 2;
 
+  /** Between the marks of a run that is searched, each of which costs 16 bytes of heap. */
+  private static final int SEARCHED_BYTES = 1 << 15;
+
   /** How many sums there were in all when the merging thread last found few repeats. */
   volatile long sampledAmong;
 
+  private final Map<Integer, RunPieces.Marks> marks = new ConcurrentHashMap<>();
   private final Path file;
   private final Scratch scratch;
   private @Nullable Memtable unsorted;
@@ -92,6 +98,19 @@ final class Segment {
     return blocks == null
         ? Arrays.copyOfRange(run(partition), from, to)
         : scratch.checked(() -> blocks.part(partition, from, to));
+  }
+
+  /** For searches, which share its marks. */
+  RunPieces pieces(int partition) {
+    int length = length(partition);
+    return new RunPieces(
+        length,
+        piece(partition, 0, Math.min(length, RunPieces.LEAST_BYTES)),
+        SEARCHED_BYTES,
+        (from, to) -> piece(partition, from, to),
+        length < SEARCHED_BYTES
+            ? new RunPieces.Marks(length, SEARCHED_BYTES)
+            : marks.computeIfAbsent(partition, _ -> new RunPieces.Marks(length, SEARCHED_BYTES)));
   }
 
   /** The number of sums; until the segment is saved, of rows. */

@@ -19,6 +19,10 @@
  * <p>{@link org.crosscut.ledger.store.NameTable} finds a name among billions, in {@code NameFile}s.
  * The newest share a {@code NameFilter}.
  *
+ * <p>A {@link org.crosscut.ledger.store.SumSearch} finds a few keys of a store at any time. {@link
+ * org.crosscut.ledger.store.RecordStore} keeps {@link org.crosscut.ledger.store.Records} that are
+ * never summed, in a {@code RecordTable} and then in {@code RecordFile}s.
+ *
  * <p>{@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files, and
  * {@code MappedFile} writes and maps one. A {@code Tidier} does a store's work in the background,
  * and unmaps no file under its {@code Readers}.
