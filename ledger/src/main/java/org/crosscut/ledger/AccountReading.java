@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.crosscut.ledger.Netting.Line;
 import org.crosscut.ledger.TimedRows.End;
 import org.crosscut.ledger.store.BinMap;
@@ -33,11 +35,26 @@ final class AccountReading implements AutoCloseable {
   /** So many rows are listed each way, before a moment and again after it, and as many sums. */
   static final int MOST_LINES = 2048;
 
-  /** So many of a merchant's rows are looked through for those of one pair: some 30 ms. */
+  /** So many of a merchant's rows are looked through for those of one pair. */
   private static final int MOST_LOOKED_AT = 2_000_000;
 
   /** One way's lines, and whether they are all. */
   record Side(List<Line> lines, boolean isWhole) {}
+
+  /** Some other ends of one kind, which lie from {@code first} to {@code last}, unsigned. */
+  record Only(Role role, int bank, int first, int last, IntPredicate others) {
+    static Only of(End end) {
+      return new Only(end.role(), end.bank(), end.other(), end.other(), one -> one == end.other());
+    }
+
+    static Only payersAt(int bank, IntPredicate tags) {
+      return new Only(Role.MIRROR, bank, 0, -1, tags);
+    }
+
+    private boolean has(End end) {
+      return end.role() == role && end.bank() == bank && others.test(end.other());
+    }
+  }
 
   private record PairDay(End end, int day) {}
 
@@ -73,7 +90,7 @@ final class AccountReading implements AutoCloseable {
    * @param only null for all pairs
    * @param around the rows nearest to this second since 1970 are read first
    */
-  Side read(boolean isIn, @Nullable End only, long around) {
+  Side read(boolean isIn, @Nullable Only only, long around) {
     Search search = new Search(isIn, only);
     long day = Math.floorDiv(around, Payment.DAY_SECONDS);
     int second = Math.max(1, Math.floorMod(around, Payment.DAY_SECONDS));
@@ -95,7 +112,7 @@ final class AccountReading implements AutoCloseable {
 
   private final class Search {
     final boolean isIn;
-    final @Nullable End only;
+    final @Nullable Only only;
     final List<Line> lines = new ArrayList<>();
 
     /** The days that have timed rows which are not among the lines. */
@@ -105,21 +122,20 @@ final class AccountReading implements AutoCloseable {
     int toLookAt = MOST_LOOKED_AT;
     boolean isWhole = true;
 
-    Search(boolean isIn, @Nullable End only) {
+    Search(boolean isIn, @Nullable Only only) {
       this.isIn = isIn;
       this.only = only;
     }
 
     void readTimed(Map.Entry<Integer, Integer> shelf, int from, int to) {
       if (from >= to) return;
-      long wanted = only == null ? 0 : only.note();
       for (Records record = open(shelf.getKey(), from, to); record.next(); ) {
         if (room == 0 || --toLookAt < 0) {
           cutDays.add(shelf.getValue());
           isWhole = false;
           return;
         }
-        if (only != null && End.of(record) != wanted) continue;
+        if (only != null && !only.has(End.ofNote(End.of(record)))) continue;
         lines.add(line(shelf, record));
         room--;
       }
@@ -170,29 +186,31 @@ final class AccountReading implements AutoCloseable {
         listed.merge(new PairDay(line.end(), line.day()), line.amount(), BigDecimal::add);
       }
       room = MOST_LINES;
-      int line = account / Snapshot.SHARDS;
-      if (only == null && !isIn) {
-        long first = Shards.key(account, 0);
-        addRests(Role.OWNED, first, first + Run.key(1, 0), listed);
+      if (only != null) {
+        addRests(only.role, only.bank, only.first, only.last, listed);
+        return;
       }
-      for (int bank = 0; only == null && isIn && bank < banks; bank++) {
-        long first = Mirrors.key(bank, line, 0);
-        addRests(Role.MIRROR, first, first + (1L << Integer.SIZE), listed);
-      }
-      Role role = only != null ? only.role() : isIn ? Role.FROM_OUTSIDER : Role.TO_OUTSIDER;
-      long key =
-          only == null || role.isOutside()
-              ? Shards.outsideKey(account, isIn)
-              : isIn
-                  ? Mirrors.key(only.bank(), line, only.other())
-                  : Shards.key(account, only.other());
+      if (!isIn) addRests(Role.OWNED, 0, 0, Integer.MAX_VALUE, listed);
+      for (int bank = 0; isIn && bank < banks; bank++) addRests(Role.MIRROR, bank, 0, -1, listed);
       room = MOST_LINES;
-      addRests(role, key, key + 1, listed);
+      addRests(isIn ? Role.FROM_OUTSIDER : Role.TO_OUTSIDER, 0, 0, 0, listed);
     }
 
-    private void addRests(Role role, long from, long to, Map<PairDay, BigDecimal> listed) {
+    private long key(Role role, int bank, int other) {
+      return switch (role) {
+        case OWNED -> Shards.key(account, other);
+        case MIRROR -> Mirrors.key(bank, account / Snapshot.SHARDS, other);
+        case TO_OUTSIDER, FROM_OUTSIDER -> Shards.outsideKey(account, isIn);
+      };
+    }
+
+    private void addRests(
+        Role role, int bank, int first, int last, Map<PairDay, BigDecimal> listed) {
       int kind = role.isOutside() ? Shards.OUTSIDE : isIn ? Shards.MIRRORS : Shards.OWNED;
-      SumSearch.Found found = sums.get(kind).read(from, to, room);
+      long to = key(role, bank, last) + 1;
+      LongPredicate wanted = key -> only == null || only.others.test(endOf(role, key).other());
+      SumSearch.Found found =
+          sums.get(kind).read(key(role, bank, first), to, wanted, room, MOST_LOOKED_AT);
       room -= found.sums().size();
       isWhole &= found.end() == to;
       found

@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import org.crosscut.base.Unavailable;
+import org.crosscut.ledger.AccountReading.Only;
 import org.crosscut.ledger.Netting.Line;
 import org.crosscut.ledger.Netting.Standing;
 import org.crosscut.ledger.TimedRows.End;
@@ -74,7 +76,15 @@ public final class RecentPayments {
 
   /** What one customer of another member has paid an account here, oldest first. */
   public List<Payment> mirrors(int payerBank, int payerTag, String payee) {
-    End payer = new End(Role.MIRROR, payerBank, payerTag);
+    return mirrors(Only.of(new End(Role.MIRROR, payerBank, payerTag)), payee);
+  }
+
+  /** The same for those whose tags pass a test, which may be run some million times. */
+  public List<Payment> mirrors(int payerBank, IntPredicate payerTags, String payee) {
+    return mirrors(Only.payersAt(payerBank, payerTags), payee);
+  }
+
+  private List<Payment> mirrors(Only payer, String payee) {
     long newestFirst = (long) Integer.MAX_VALUE * Payment.DAY_SECONDS;
     return read(
             own(payee),
@@ -100,7 +110,7 @@ public final class RecentPayments {
     SavedRow row = saved.row();
     boolean isIn = !row.role().knowsPayer();
     int other = row.role().isOutside() ? 0 : isIn ? row.payer() : row.payee();
-    End end = new End(row.role(), saved.payerBank(), other);
+    Only end = Only.of(new End(row.role(), saved.payerBank(), other));
     return read(
         accounts -> search.check(accounts, isIn ? row.payee() : row.payer()),
         reading -> {

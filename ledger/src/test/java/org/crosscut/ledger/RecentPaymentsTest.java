@@ -211,6 +211,10 @@ class RecentPaymentsTest extends OneBank {
                 "#1>shop 1 -1",
                 "#1>shop %d 0 %s".formatted(row + 1, LocalTime.ofSecondOfDay(row + 1))),
             show(large.ledger.recent().mirrors(1, tag("c" + row), "shop")));
+        int tag = tag("c" + row);
+        assertEquals(
+            large.ledger.recent().mirrors(1, tag, "shop"),
+            large.ledger.recent().mirrors(1, each -> each == tag, "shop"));
       }
     }
   }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -33,17 +34,24 @@ public final class SumSearch implements AutoCloseable {
     this.leave = leave;
   }
 
-  /** The keys from {@code from} up to {@code to}, or as many as have at most so many sums. */
-  public Found read(long from, long to, int most) {
+  /**
+   * The wanted keys from {@code from} up to {@code to}, or as many as have at most so many sums.
+   *
+   * @param mostLookedAt in each run
+   */
+  public Found read(long from, long to, LongPredicate wanted, int most, int mostLookedAt) {
     TreeMap<Place, BigDecimal> sums = new TreeMap<>(ORDER);
     long end = to;
     for (Supplier<Run.Reader> run : runs) {
       Run.Reader reader = run.get();
+      int left = mostLookedAt;
       for (boolean more = reader.skipTo(from); more && reader.key < end; more = reader.next()) {
-        sums.merge(
-            new Place(reader.key, reader.number), reader.amount.toBigDecimal(), BigDecimal::add);
-        if (sums.size() > most) {
-          end = sums.lastKey().key();
+        if (wanted.test(reader.key)) {
+          Place place = new Place(reader.key, reader.number);
+          sums.merge(place, reader.amount.toBigDecimal(), BigDecimal::add);
+        }
+        if (--left < 0 || sums.size() > most) {
+          end = sums.size() > most ? sums.lastKey().key() : reader.key;
           sums.tailMap(new Place(end, Integer.MIN_VALUE)).clear();
         }
       }
