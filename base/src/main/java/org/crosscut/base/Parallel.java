@@ -3,6 +3,7 @@ package org.crosscut.base;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -31,7 +32,7 @@ public final class Parallel {
   private static final int MOST_WAITING = 12;
   private static final ForkJoinPool POOL =
       new ForkJoinPool(THREADS, Parallel::newThread, null, false);
-  private static final ThreadLocal<@Nullable Boolean> ALONE = new InheritableThreadLocal<>();
+  private static final ThreadLocal<@Nullable Integer> MOST = new InheritableThreadLocal<>();
 
   /** Works on the indices from {@code from}, inclusive, to {@code to}, exclusive. */
   @FunctionalInterface
@@ -78,12 +79,22 @@ public final class Parallel {
 
   /** Runs the body so that its loops, and those of threads that it starts, get no helpers. */
   public static void alone(Runnable body) {
-    ALONE.set(true);
+    withAtMost(1, body);
+  }
+
+  /** Likewise, but each of those loops may have so many threads. */
+  public static void withAtMost(int threads, Runnable body) {
+    Integer outer = MOST.get();
+    MOST.set(Math.clamp(threads, 1, most()));
     try {
       body.run();
     } finally {
-      ALONE.remove();
+      MOST.set(outer);
     }
+  }
+
+  private static int most() {
+    return Objects.requireNonNullElse(MOST.get(), THREADS);
   }
 
   /** Runs tasks 0 to {@code tasks - 1} and returns when all have ended. */
@@ -93,9 +104,14 @@ public final class Parallel {
 
   private static void forEach(int tasks, int furtherThreads, IntConsumer task) {
     Loop loop = new Loop(tasks, task);
-    int threads = ALONE.get() == null ? THREADS : 1;
+    int threads = most();
+    Runnable help =
+        () -> {
+          MOST.set(threads);
+          loop.run();
+        };
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
-      if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(loop)))) break;
+      if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(help)))) break;
     }
     for (int helper = Math.min(furtherThreads, tasks - threads); helper > 0; helper--) {
       if (!ThreadSupply.attempt(Background.unstarted("waiting", Halt.passOn(loop))::start)) break;
@@ -119,7 +135,10 @@ public final class Parallel {
   /** As {@link #map}, on a few more threads, for tasks that wait for a disk or another process. */
   public static <T> List<T> mapWithWaits(int tasks, IntFunction<T> task) {
     List<T> results = new ArrayList<>(Collections.nCopies(tasks, null));
-    int further = ALONE.get() == null ? Math.clamp(MOST_WAITING - THREADS, 0, THREADS) : 0;
+    int further =
+        most() == THREADS && !Objects.equals(MOST.get(), 1)
+            ? Math.clamp(MOST_WAITING - THREADS, 0, THREADS)
+            : 0;
     forEach(tasks, further, index -> results.set(index, task.apply(index)));
     return results;
   }

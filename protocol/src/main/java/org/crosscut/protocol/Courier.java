@@ -17,6 +17,9 @@ public interface Courier {
   /** How many messages are worth waiting for at once: each costs two calls inside the site. */
   int LANES = 4;
 
+  /** In place of a site: the leader keeps the message, for any rank of this site to receive. */
+  int HOME = -1;
+
   /** A message that is awaited. */
   record From(int site, String topic) {}
 
@@ -40,6 +43,9 @@ public interface Courier {
    * no other rank counts. Messages leave only as far as such counts raise the bound on traffic.
    */
   default void vouch(long vertices) {}
+
+  /** Waits until all that this rank has sent would outlive its node. */
+  default void flush() {}
 
   /** As {@link #receive}, for several at once. */
   default List<byte[]> receiveAll(List<From> messages) {

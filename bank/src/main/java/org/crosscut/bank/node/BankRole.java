@@ -59,8 +59,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank's log, which orders transfers and cuts together, and its leader's part in a round. */
 final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
-  /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
-  private static final int ACCOUNTS_A_WORKER = 120_000;
+  /** A speaker and two ranges. */
+  private static final int SEATS = 3;
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -279,27 +279,19 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   }
 
   @Override
-  public Needs needs(long accounts) {
-    long bytes = heapBytes(accounts);
-    return new Needs(
-        Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)), Snapshot.SHARDS, _ -> bytes);
-  }
-
-  private long heapBytes(long accounts) {
-    BankState state = rounds.get();
+  public Needs needs(RoundSpec spec, long accounts) {
+    long pairs = Math.min(ledger.ownedRows(), ShareMemory.USUAL_PAIRS_AN_ID * accounts);
+    boolean searches = false;
     try {
-      if (state.open()) {
-        Snapshot cut = ledger.snapshot(state.attempt().round());
-        ShareMemory memory = ShareMemory.guess(accounts, cut.pairs());
-        boolean searches =
-            cut.newestDay() != Bins.UNDATED && Boolean.TRUE.equals(config.policy().flows());
-        return Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
-      }
+      Snapshot cut = ledger.snapshot(spec.round());
+      pairs = cut.pairs();
+      searches = cut.newestDay() != Bins.UNDATED && Boolean.TRUE.equals(config.policy().flows());
     } catch (Aborted | Unavailable e) {
       // The round has just ended, or a damaged file is being mended.
     }
-    long pairs = Math.min(ledger.ownedRows(), ShareMemory.USUAL_PAIRS_AN_ID * accounts);
-    return ShareMemory.guess(accounts, pairs).peakBytes();
+    ShareMemory memory = ShareMemory.guess(accounts, pairs);
+    long bytes = Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
+    return new Needs(1, SEATS, _ -> bytes);
   }
 
   @Override

@@ -111,7 +111,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   }
 
   @Override
-  public Needs needs(long accounts) {
+  public Needs needs(RoundSpec spec, long accounts) {
     return new Needs(
         Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
         Integer.MAX_VALUE,

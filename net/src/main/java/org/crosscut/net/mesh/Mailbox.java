@@ -30,6 +30,7 @@ final class Mailbox {
     Label arrived = Label.START;
     Label taken = Label.START;
     boolean awaited;
+    boolean hasLeft;
   }
 
   private final List<Sender> bySender;
@@ -56,12 +57,12 @@ final class Mailbox {
     Sender from = bySender.get(label.sender());
     boolean follows;
     synchronized (from) {
-      if (label.number() <= from.arrived.number() || ending.get() != null) return;
+      if (label.number() <= from.arrived.number() || from.hasLeft || ending.get() != null) return;
       follows = label.before() == from.arrived.after();
       if (follows) {
         from.arrived = label;
         from.waiting.add(new Letter(label, body));
-        waitingBytes.addAndGet((long) body.length + OVERHEAD_BYTES);
+        waitingBytes.addAndGet(weight(body));
         from.notifyAll();
         while (!from.waiting.isEmpty() && waitingBytes.get() > budgetBytes) from.wait();
       }
@@ -74,18 +75,34 @@ final class Mailbox {
     synchronized (from) {
       try {
         from.awaited = true;
-        while (ending.get() == null && from.waiting.isEmpty()) from.wait();
+        while (ending.get() == null && from.waiting.isEmpty() && !from.hasLeft) from.wait();
       } finally {
         from.awaited = false;
       }
       checkRunning();
+      if (from.hasLeft) return MeshWires.LEFT;
       Letter letter = from.waiting.remove();
       from.taken = letter.label;
       taken.incrementAndGet();
-      waitingBytes.addAndGet(-((long) letter.body.length + OVERHEAD_BYTES));
+      waitingBytes.addAndGet(-weight(letter.body));
       from.notifyAll();
       return new Wires.Message(letter.label.step(), letter.body);
     }
+  }
+
+  /** Drops what that rank has sent, and takes no more from it. */
+  void dismiss(int sender) {
+    Sender from = bySender.get(sender);
+    synchronized (from) {
+      from.hasLeft = true;
+      from.waiting.forEach(letter -> waitingBytes.addAndGet(-weight(letter.body)));
+      from.waiting.clear();
+      from.notifyAll();
+    }
+  }
+
+  private static long weight(byte[] body) {
+    return (long) body.length + OVERHEAD_BYTES;
   }
 
   void checkRunning() {

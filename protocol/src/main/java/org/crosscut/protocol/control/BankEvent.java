@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
   @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
   @JsonSubTypes.Type(name = "Doubted", value = BankEvent.Doubted.class),
-  @JsonSubTypes.Type(name = "LossAccepted", value = BankEvent.LossAccepted.class)
+  @JsonSubTypes.Type(name = "LossAccepted", value = BankEvent.LossAccepted.class),
+  @JsonSubTypes.Type(name = "LaidOut", value = BankEvent.LaidOut.class)
 })
 public sealed interface BankEvent {
   /**
@@ -127,4 +128,10 @@ public sealed interface BankEvent {
 
   /** An operator lets rounds go on from a log whose loss names this round. */
   record LossAccepted(long round) implements BankEvent {}
+
+  /**
+   * Names the bank's next layout, from level 4 on. Its files are stored only afterwards, since
+   * between rounds nothing else would keep them.
+   */
+  record LaidOut(long number, Instant madeAt, List<String> files) implements BankEvent {}
 }

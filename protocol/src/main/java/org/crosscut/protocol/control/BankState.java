@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Fenced, unless its epoch is older
  * any              → the same  Moved, Withdrawn, Sworn, Pledged, Introduced, Provisional
  * any              → the same  Seated, unless by an earlier clerk
+ * closed           → the same  LaidOut, with the next number
  * </pre>
  *
  * <p>Joined and Served count only in the epoch that is logged, however late they come.
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  *     that has left may be the only one that served it.
  * @param keys by round, the last few by which repeated requests find theirs, for a hub that takes
  *     over or has lost its data
+ * @param layout the one that rounds use
  */
 public record BankState(
     long version,
@@ -57,7 +59,8 @@ public record BankState(
     Attempts publishedBy,
     Register register,
     long doubted,
-    @Nullable Map<Long, String> keys)
+    @Nullable Map<Long, String> keys,
+    BankEvent.@Nullable LaidOut layout)
     implements SiteState {
   public static final BankState EMPTY =
       new BankState(
@@ -73,6 +76,7 @@ public record BankState(
           Attempts.together(0),
           Register.EMPTY,
           0,
+          null,
           null);
 
   private static final int KEPT_KEYS = 3;
@@ -181,6 +185,7 @@ public record BankState(
     if (prepared != null) {
       prepared.files().names().forEach(files::add);
     }
+    if (layout != null) files.addAll(layout.files());
     return files;
   }
 
@@ -204,7 +209,8 @@ public record BankState(
               publishedBy,
               register,
               doubted,
-              keysWith(e));
+              keysWith(e),
+              layout);
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
           new BankState(
               version + 1,
@@ -219,7 +225,8 @@ public record BankState(
               publishedBy,
               register,
               doubted,
-              keys);
+              keys,
+              layout);
       case BankEvent.Served e when e.epoch() == epoch() -> served(e, bank);
       case BankEvent.Fenced(Fence next) when isRaisedBy(next) ->
           new BankState(
@@ -235,7 +242,8 @@ public record BankState(
               publishedBy,
               register,
               doubted,
-              keys);
+              keys,
+              layout);
       case BankEvent.Spending e when e.round() == attempt.round() ->
           new BankState(
               version,
@@ -250,7 +258,8 @@ public record BankState(
               publishedBy,
               register,
               doubted,
-              keys);
+              keys,
+              layout);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings, publishedBy);
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
@@ -271,8 +280,29 @@ public record BankState(
       case BankEvent.LossAccepted e
           when loss != null && !loss.accepted && loss.round == e.round() ->
           with(new Loss(e.round(), true, loss.mark, loss.doubt));
+      case BankEvent.LaidOut e when !open && e.number() == layoutNumber() + 1 ->
+          new BankState(
+              version,
+              attempt,
+              tenure,
+              false,
+              prepared,
+              clusterings,
+              loss,
+              reserved,
+              fence,
+              publishedBy,
+              register,
+              doubted,
+              keys,
+              e);
       default -> this;
     };
+  }
+
+  /** 0 before the first. */
+  public long layoutNumber() {
+    return layout == null ? 0 : layout.number();
   }
 
   /** Whether the hub has committed what is prepared here. Nothing may then displace it. */
@@ -308,7 +338,8 @@ public record BankState(
             publishedBy,
             register,
             doubted,
-            keys);
+            keys,
+            layout);
       }
     }
     return this;
@@ -328,7 +359,8 @@ public record BankState(
         by,
         register,
         doubted,
-        keys);
+        keys,
+        layout);
   }
 
   private @Nullable Map<Long, String> keysWith(BankEvent.Joined e) {
@@ -367,7 +399,8 @@ public record BankState(
         publishedBy,
         next,
         doubts ? attempt.round() : doubted,
-        keys);
+        keys,
+        layout);
   }
 
   private BankState with(Loss found) {
@@ -384,6 +417,7 @@ public record BankState(
         publishedBy,
         register,
         doubted,
-        keys);
+        keys,
+        layout);
   }
 }

@@ -9,8 +9,8 @@ import org.crosscut.protocol.members.Membership;
 /** What the replicated states of banks and hub have in common. */
 public interface SiteState {
   /**
-   * The number of events that have taken effect, but for what was {@link Reserved} or {@linkplain
-   * HubEvent.Heard heard}.
+   * The number of events that have taken effect, but for what was {@link Reserved}, {@linkplain
+   * HubEvent.Heard heard} or {@linkplain BankEvent.LaidOut laid out}.
    */
   long version();
 

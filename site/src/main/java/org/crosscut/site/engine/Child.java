@@ -28,6 +28,7 @@ import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.bsp.Wires;
 import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.timeline.Use;
 import org.crosscut.site.engine.Frame.Kind;
 import org.crosscut.site.team.Shortfall;
@@ -69,10 +70,10 @@ final class Child implements Pipe.Listener {
   private final CompletableFuture<Pipe> connected = new CompletableFuture<>();
   private final CompletableFuture<Frame> death = new CompletableFuture<>();
   private final Map<Integer, RankServices> ranks = new ConcurrentHashMap<>();
+  private final Map<Integer, Rank.Voters> preparations = new ConcurrentHashMap<>();
   private final Semaphore replies = new Semaphore(REPLIES_AT_ONCE, true);
   private final AtomicInteger callsAtHome = new AtomicInteger();
   private volatile Condition told = Condition.IDLE;
-  private volatile long rehearsalMillis;
   private volatile long toldNanos = System.nanoTime();
   private volatile long answeredNanos = System.nanoTime();
 
@@ -133,7 +134,12 @@ final class Child implements Pipe.Listener {
     ranks.put(run, services);
   }
 
+  void serve(int preparation, Rank.Voters voters) {
+    preparations.put(preparation, voters);
+  }
+
   void dismiss(int run) {
+    preparations.remove(run);
     ranks.remove(run);
   }
 
@@ -148,10 +154,6 @@ final class Child implements Pipe.Listener {
             .onExit()
             .completeOnTimeout(process, DEATH.toMillis(), TimeUnit.MILLISECONDS)
             .join();
-  }
-
-  long rehearsalMillis() {
-    return rehearsalMillis;
   }
 
   /**
@@ -260,10 +262,6 @@ final class Child implements Pipe.Listener {
       toldNanos = System.nanoTime();
       return;
     }
-    if (post.kind() == Kind.REHEARSED) {
-      rehearsalMillis = post.number();
-      return;
-    }
     RankServices rank = ranks.get(post.run());
     if (rank == null) return;
     try {
@@ -285,7 +283,8 @@ final class Child implements Pipe.Listener {
     Future<?> task =
         Threads.POOL.submit(() -> {
           boolean bulky = call.kind() == Kind.ASK_VOTERS;
-          int atHome = call.kind() == Kind.RECEIVE_FROM_SITE ? 0 : 1;
+          int atHome =
+              call.kind() == Kind.RECEIVE_FROM_SITE && call.number() != Courier.HOME ? 0 : 1;
           callsAtHome.addAndGet(atHome);
           if (bulky) replies.acquireUninterruptibly();
           try {
@@ -302,6 +301,10 @@ final class Child implements Pipe.Listener {
   }
 
   private Frame answer(Frame call) {
+    Rank.Voters voters = preparations.get(call.run());
+    if (voters != null) {
+      return Frame.reply(0, voters.ask((int) call.number(), call.text(), call.body()));
+    }
     RankServices rank = ranks.get(call.run());
     if (rank == null) throw new Aborted("the rank has ended");
     int number = (int) call.number();
@@ -312,6 +315,10 @@ final class Child implements Pipe.Listener {
       }
       case RECEIVE_FROM_SITE -> Frame.reply(0, rank.courier().receive(number, call.text()));
       case ASK_VOTERS -> Frame.reply(0, rank.voters().ask(number, call.text(), call.body()));
+      case FLUSH -> {
+        rank.courier().flush();
+        yield Frame.reply(0, Frame.EMPTY);
+      }
       case STAGE -> {
         rank.progress().stage(call.text());
         yield Frame.reply(0, Frame.EMPTY);

@@ -137,6 +137,7 @@ public final class Engine implements AutoCloseable {
   public Result run(
       String title,
       RoundSpec spec,
+      Part part,
       byte[] brief,
       boolean standsIn,
       RankServices services,
@@ -146,6 +147,7 @@ public final class Engine implements AutoCloseable {
         new Task(
             title,
             spec,
+            part,
             epoch.get(),
             wires.id(),
             wires.rank(),
@@ -177,6 +179,27 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@link Ranks.Program#prepare}, and returns or throws once that has ended. No rank waits
+   * for it, and it never has the process killed, which may be running one.
+   *
+   * @throws Aborted if it was halted, or a rank has begun
+   */
+  public byte[] prepare(byte[] order, Rank.Voters voters, CompletableFuture<String> halt) {
+    Child at = child();
+    int run = runs.incrementAndGet();
+    at.serve(run, voters);
+    try {
+      Pipe pipe = at.pipe();
+      CompletableFuture<Frame> reply = pipe.begin(new Frame(Kind.PREPARE, run, 0, "", order));
+      var _ =
+          halt.thenAcceptAsync(why -> pipe.post(Frame.of(Kind.HALT, run, 0, why)), Threads.POOL);
+      return Pipe.await(reply).body();
+    } finally {
+      at.dismiss(run);
+    }
+  }
+
   /** Lets go of all that ranks have kept for a later attempt. It does not wait. */
   public void forget() {
     long over = epoch.getAndIncrement();
@@ -192,12 +215,6 @@ public final class Engine implements AutoCloseable {
   /** Has the engine compile its code on a made-up round, which gives way to a real one. */
   public void rehearse(boolean inTeams) {
     child().postSoon(Frame.of(Kind.REHEARSE, 0, inTeams ? 1 : 0, ""));
-  }
-
-  /** The CPU time that its rehearsal took, which tells fast machines from slow ones; or 0. */
-  public long rehearsalMillis() {
-    Child at = child;
-    return at == null ? 0 : at.rehearsalMillis();
   }
 
   /** All that the present process has used, if there is one. */

@@ -27,6 +27,8 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     FORGET,
     /** To the engine: 1 if rounds are shared among nodes. */
     REHEARSE,
+    /** To the engine: what to prepare for later rounds. Replies with the result. */
+    PREPARE,
     /** An address, and one piece of a message. */
     SEND_TO_RANK,
     /** The rank. Replies with a step, and the next piece. */
@@ -35,6 +37,8 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     SEND_TO_SITE,
     /** Site and topic. Replies with the message. */
     RECEIVE_FROM_SITE,
+    /** Replies once the leader has all that was sent. */
+    FLUSH,
     /** The vertices. */
     VOUCH,
     /** The heap that the rank expects to need. */
@@ -47,8 +51,6 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     ASK_VOTERS,
     /** The engine's {@link Condition}. */
     CONDITION,
-    /** The number is the CPU milliseconds that the rehearsal took. */
-    REHEARSED,
     /** The caller waits no longer. */
     CANCEL,
     REPLY,

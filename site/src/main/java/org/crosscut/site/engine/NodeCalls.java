@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.crosscut.base.Aborted;
 import org.crosscut.base.Halt;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.bsp.Wires;
+import org.crosscut.net.mesh.MeshWires;
 import org.crosscut.protocol.Courier;
 import org.crosscut.site.engine.Frame.Kind;
 
@@ -27,6 +29,7 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
   private final LongAdder waitedNanos = new LongAdder();
+  private volatile boolean isDeserted;
 
   NodeCalls(Pipe pipe, int run, Task task) {
     this.pipe = pipe;
@@ -41,17 +44,31 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
 
   @Override
   public int rank() {
-    return task.rank();
+    return task.rank() - first();
   }
 
   @Override
   public int size() {
-    return task.ranks();
+    return task.part() == Part.SPEAKER ? 1 : task.ranks() - first();
+  }
+
+  /** The node's number for rank 0 of this team. */
+  private int first() {
+    return task.part() == Part.RANGE ? 1 : 0;
+  }
+
+  boolean isDeserted() {
+    return isDeserted;
+  }
+
+  /** Whether the site's status shows this rank's stages. */
+  boolean leadsStages() {
+    return task.part() != Part.SPEAKER && (rank() == 0 || isDeserted);
   }
 
   @Override
   public void send(int to, Message message) {
-    long address = (long) to << Integer.SIZE | message.step();
+    long address = (long) (first() + to) << Integer.SIZE | message.step();
     byte[] body = message.body();
     for (long from = 0; from <= body.length; from += PIECE_BYTES) {
       Halt.check();
@@ -67,7 +84,7 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
   @Override
   public void send(int site, String topic, byte[] body) {
     Halt.check();
-    sentBytes.add(body.length);
+    if (site != HOME) sentBytes.add(body.length);
     pipe.post(new Frame(Kind.SEND_TO_SITE, run, site, topic, body));
   }
 
@@ -82,7 +99,11 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     List<byte[]> pieces = new ArrayList<>();
     Frame piece;
     do {
-      piece = call(Kind.RECEIVE_FROM_RANK, from, "", Frame.EMPTY);
+      piece = call(Kind.RECEIVE_FROM_RANK, first() + from, "", Frame.EMPTY);
+      if (piece.number() == MeshWires.LEFT.step()) {
+        isDeserted = true;
+        throw new Aborted("the other range has left");
+      }
       pieces.add(piece.body());
     } while (piece.body().length == PIECE_BYTES);
     if (pieces.size() == 1) return new Message((int) piece.number(), piece.body());
@@ -93,6 +114,7 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
 
   @Override
   public byte[] receive(int site, String topic) {
+    if (site == HOME) return call(Kind.RECEIVE_FROM_SITE, site, topic, Frame.EMPTY).body();
     long startNanos = System.nanoTime();
     try {
       byte[] body = call(Kind.RECEIVE_FROM_SITE, site, topic, Frame.EMPTY).body();
@@ -101,6 +123,11 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     } finally {
       waitedNanos.add(System.nanoTime() - startNanos);
     }
+  }
+
+  @Override
+  public void flush() {
+    call(Kind.FLUSH, 0, "", Frame.EMPTY);
   }
 
   @Override

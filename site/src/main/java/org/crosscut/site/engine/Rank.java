@@ -1,5 +1,6 @@
 package org.crosscut.site.engine;
 
+import java.util.function.BooleanSupplier;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
@@ -8,13 +9,17 @@ import org.crosscut.protocol.RoundSpec;
 /**
  * What a {@link Computation} is given for one attempt.
  *
+ * @param team of the ranks with the same part
+ * @param isDeserted whether the team has failed because the other range has left for good
  * @param progress logs each stage's cost here, and at rank 0 also tells the site's leader
  * @param brief from {@link Role#brief}
  * @param roomBytes the heap that it may fill here, on which no message may depend
  */
 public record Rank(
     RoundSpec spec,
+    Part part,
     Team team,
+    BooleanSupplier isDeserted,
     Courier courier,
     Voters voters,
     Progress progress,

@@ -38,7 +38,14 @@ public final class Ranks {
 
     /** Runs a made-up round, until that ends or is interrupted. */
     void rehearse(boolean inTeams);
+
+    /** Does work for later rounds, which a {@link Halt} ends as soon as one begins. */
+    default byte[] prepare(byte[] order, Rank.Voters voters) {
+      throw new UnsupportedOperationException("this site prepares nothing");
+    }
   }
+
+  private static final String ROUND_FIRST = "a round has begun";
 
   private record Key(long epoch, int rank) {}
 
@@ -48,6 +55,7 @@ public final class Ranks {
   private final Program program;
   private final Map<Key, Computation> kept = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
+  private final Map<Integer, Halt> preparations = new HashMap<>();
   private final AtomicLong exertions = new AtomicLong();
   private @Nullable Thread rehearsal;
   private long forgotten = -1;
@@ -82,7 +90,8 @@ public final class Ranks {
 
     @Override
     public Runnable answer(Frame call, Consumer<Frame> reply) {
-      start(call, reply);
+      if (call.kind() == Kind.PREPARE) prepare(call, reply);
+      else start(call, reply);
       return () -> halt(call.run(), "the node waits no longer");
     }
 
@@ -95,6 +104,7 @@ public final class Ranks {
   private synchronized void start(Frame call, Consumer<Frame> reply) {
     if (rehearsal != null) rehearsal.interrupt();
     hasRun = true;
+    preparations.values().forEach(halt -> halt.call(ROUND_FIRST));
     Task task = Json.read(call.text().getBytes(UTF_8), Task.class);
     Run run = new Run(new Key(task.epoch(), task.rank()), new Halt());
     runs.put(call.run(), run);
@@ -115,6 +125,40 @@ public final class Ranks {
     }
   }
 
+  private synchronized void prepare(Frame call, Consumer<Frame> reply) {
+    Halt halt = new Halt();
+    if (!runs.isEmpty()) halt.call(ROUND_FIRST);
+    preparations.put(call.run(), halt);
+    Rank.Voters voters =
+        (turn, method, request) ->
+            Pipe.await(pipe.begin(new Frame(Kind.ASK_VOTERS, call.run(), turn, method, request)))
+                .body();
+    Consumer<Frame> end =
+        result -> {
+          synchronized (this) {
+            preparations.remove(call.run());
+          }
+          // That closes its temporary files.
+          collect();
+          reply.accept(result);
+        };
+    try {
+      Background.start(
+          "preparation", () -> end.accept(halt.govern(() -> prepare(call.body(), voters))));
+    } catch (OutOfMemoryError denied) {
+      end.accept(Frame.failure(denied));
+    }
+  }
+
+  private Frame prepare(byte[] order, Rank.Voters voters) {
+    try {
+      Halt.check();
+      return Frame.reply(0, program.prepare(order, voters));
+    } catch (RuntimeException | Error e) {
+      return Frame.failure(e);
+    }
+  }
+
   private Frame compute(Computation computation, Task task, Frame call) {
     NodeCalls node = new NodeCalls(pipe, call.run(), task);
     SteppedTeam team = new SteppedTeam(node);
@@ -126,7 +170,16 @@ public final class Ranks {
         Periodic _ = Threads.repeat("condition", Condition.EVERY, () -> tell(exertion, vitals))) {
       byte[] result =
           computation.run(
-              new Rank(task.spec(), team, node, node, stages, call.body(), task.roomBytes()));
+              new Rank(
+                  task.spec(),
+                  task.part(),
+                  team,
+                  node::isDeserted,
+                  node,
+                  node,
+                  stages,
+                  call.body(),
+                  task.roomBytes()));
       stages.finish();
       return Frame.reply(Gauges.cpuMillis() - beganMillis, result);
     } catch (RuntimeException | Error e) {
@@ -144,7 +197,8 @@ public final class Ranks {
 
   private synchronized void halt(int number, String reason) {
     Run run = runs.get(number);
-    if (run != null) run.halt.call(reason);
+    Halt halt = run == null ? preparations.get(number) : run.halt;
+    if (halt != null) halt.call(reason);
   }
 
   private synchronized void leave(int number) {
@@ -172,9 +226,7 @@ public final class Ranks {
           try {
 
             program.rehearse(inTeams);
-            long millis = Gauges.cpuMillis();
-            pipe.post(Frame.of(Kind.REHEARSED, 0, millis, ""));
-            LOG.info("rehearsed a round, in {} ms of CPU", millis);
+            LOG.info("rehearsed a round, in {} ms of CPU", Gauges.cpuMillis());
           } catch (RuntimeException e) {
             if (Thread.interrupted()) LOG.info("a real round came before the rehearsal had ended");
             else LOG.warn("the rehearsal failed, so the first round will be slower", e);

@@ -53,7 +53,7 @@ final class StageLog implements Progress, AutoCloseable {
     finish();
     courier.mark(name, true);
     begin(name);
-    if (team.rank() == 0) courier.tellLeader(name);
+    if (courier.leadsStages()) courier.tellLeader(name);
   }
 
   /** Tells the timeline that the stage has come to its end. One that does not has broken off. */

@@ -12,6 +12,7 @@ import org.crosscut.protocol.RoundSpec;
 record Task(
     String title,
     RoundSpec spec,
+    Part part,
     long epoch,
     long team,
     int rank,

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.gateway.Ticket;
 import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;
 
 /**
@@ -58,7 +59,11 @@ final class CourierRelay {
   }
 
   /** The gateway's end. */
-  static void serve(TeamDesk desk, AttemptCourier courier) {
+  static void serve(TeamDesk desk, AttemptCourier courier, HomeMail home) {
+    BiFunction<Integer, String, Ticket> locate =
+        (site, topic) -> site == Courier.HOME ? home.locate(topic) : courier.locate(site, topic);
+    BiFunction<Integer, String, byte[]> receive =
+        (site, topic) -> site == Courier.HOME ? home.receive(topic) : courier.receive(site, topic);
     desk.serveBulk(
         SEND,
         _ -> 0,
@@ -66,14 +71,12 @@ final class CourierRelay {
             split(
                 key,
                 (site, topic) -> {
-                  courier.send(site, topic, body);
+                  if (site == Courier.HOME) home.send(topic, body);
+                  else courier.send(site, topic, body);
                   return TeamCalls.NOTHING;
                 }));
-    desk.serveBulk(
-        RECEIVE,
-        key -> split(key, courier::locate).length(),
-        (key, _) -> split(key, courier::receive));
-    Arrivals.Desk arrivals = new Arrivals.Desk(key -> Json.write(split(key, courier::locate)));
+    desk.serveBulk(RECEIVE, key -> split(key, locate).length(), (key, _) -> split(key, receive));
+    Arrivals.Desk arrivals = new Arrivals.Desk(key -> Json.write(split(key, locate)));
     desk.serve(AWAIT, (_, question) -> arrivals.apply(question));
   }
 

@@ -125,7 +125,7 @@ final class Job<R> {
     }
     Threads.POOL.execute(() -> vouchFromData(spec));
     Roll roll = crew.roll();
-    Needs needs = voter.role().needs(accounts);
+    Needs needs = voter.role().needs(spec, accounts);
     Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
     Optional<Legacy> legacy = staffing.inherit(since, teamEnded::isDone);
     if (legacy.isEmpty() && attempt.number() > 1) courier.wantAll();
@@ -149,7 +149,15 @@ final class Job<R> {
       String team = legacy.map(Legacy::team).orElse(desk);
       Plan plan =
           new Plan(
-              team, desk, since, spec, version, staffing.build(), nodes.size(), supervisor.seats());
+              team,
+              desk,
+              since,
+              spec,
+              version,
+              staffing.build(),
+              nodes.size(),
+              staffing.hasSpeaker(),
+              supervisor.seats());
       begun = new Running(roll, supervisor, plan);
       running = begun;
     }
@@ -197,7 +205,9 @@ final class Job<R> {
       this.plan = plan;
       TeamDesk desk =
           new TeamDesk(voter.node().rpc(), plan.desk(), courier::isAborted, this::outgrown);
-      CourierRelay.serve(desk, courier);
+      HomeMail home = new HomeMail(attempt.round(), voter.node().path(Node.SCRATCH_FOLDER));
+      var _ = teamEnded.thenRunAsync(home::close, Threads.POOL);
+      CourierRelay.serve(desk, courier, home);
       desk.serve(Liaison.BRIEF, (rank, _) -> brief(plan.spec(), Integer.parseInt(rank)));
       desk.serve(Liaison.STAGE, (name, _) -> stage(name));
       desk.serve(Liaison.VOUCH, (told, _) -> vouch(told.split(" ", 2)));
@@ -230,7 +240,7 @@ final class Job<R> {
         supervisor
             .ended(Integer.parseInt(seatAndEnding[0]), ending)
             .ifPresent(rank -> results.put(rank, result));
-        if (results.size() == plan.ranks() || ending.kind() != Ending.Kind.DONE) step();
+        if (supervisor.hasAllResults() || ending.kind() != Ending.Kind.DONE) step();
       }
       return NOTHING;
     }

@@ -162,6 +162,16 @@ final class Liaison implements Courier {
   }
 
   @Override
+  public void flush() {
+    ask(
+        at -> {
+          at.calls.awaitUnlessStopped(at.relay.flushed());
+          return true;
+        },
+        _ -> {});
+  }
+
+  @Override
   public synchronized void vouch(long vertices) {
     if (vertices <= vouched) return;
     vouched = vertices;

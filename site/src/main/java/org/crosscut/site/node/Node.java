@@ -37,6 +37,12 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /**
+   * For tests, the fewest pairs of a bank whose round is divided. Its voters then count as apart,
+   * though on one machine that only costs memory and time (journal/divided-bank.md).
+   */
+  public static final String DIVIDED_PROPERTY = "crosscut.dividedPairs";
+
   static final String SENT_FOLDER = "sent";
 
   /** In the data folder, for the temporary files of rounds. */
@@ -205,7 +211,9 @@ public final class Node implements AutoCloseable {
   }
 
   Lineup lineup() {
-    return new Lineup(members(), config.self(), config.hub().isEmpty());
+    boolean isBank = config.hub().isEmpty();
+    boolean areApart = isBank && System.getProperty(DIVIDED_PROPERTY) != null;
+    return new Lineup(members(), config.self(), isBank, areApart);
   }
 
   long ageMillis() {

@@ -44,6 +44,7 @@ record Orders(
    * @param since the oldest attempt whose messages were not void when it began
    * @param version of the leader's state, which has the round's cut and the previous clustering
    * @param build that of all its nodes. One that has come back with another takes no seat.
+   * @param hasSpeaker whether rank 0 is a speaker, and the others are ranges
    */
   record Plan(
       String team,
@@ -53,9 +54,10 @@ record Orders(
       long version,
       String build,
       int ranks,
+      boolean hasSpeaker,
       List<Seat> seats) {
     Plan withSeats(List<Seat> others) {
-      return new Plan(team, desk, since, spec, version, build, ranks, others);
+      return new Plan(team, desk, since, spec, version, build, ranks, hasSpeaker, others);
     }
   }
 
@@ -65,7 +67,6 @@ record Orders(
    * @param process differs each time that the node starts, or forgets all its orders
    * @param roomBytes the heap that it can give to ranks
    * @param cores that a rank could use
-   * @param rehearsalMillis the CPU time of its rehearsal, or 0
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
    * @param behind whether it has yet to catch up, has a bad disk, or cannot call this leader
    * @param slowness by its last large round
@@ -82,7 +83,6 @@ record Orders(
       String build,
       long roomBytes,
       int cores,
-      long rehearsalMillis,
       boolean prepared,
       boolean behind,
       long slowness,

@@ -25,6 +25,7 @@ import org.crosscut.net.socket.Threads;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.engine.Condition;
 import org.crosscut.site.engine.Engine;
+import org.crosscut.site.engine.Part;
 import org.crosscut.site.engine.RankServices;
 import org.crosscut.site.engine.Vitals;
 import org.crosscut.site.node.Orders.Plan;
@@ -57,6 +58,7 @@ final class RankRun {
   private volatile List<RankRun> earlier = List.of();
   private volatile LongSupplier absentMillis = () -> 0;
   private final AtomicLong expectedBytes = new AtomicLong();
+  private volatile boolean isWhole = true;
   private Headway headway;
 
   RankRun(Node node, String leader, Plan plan, Seat seat) {
@@ -87,12 +89,17 @@ final class RankRun {
 
   /** Takes the team's newest plan, which may be another leader's. */
   void follow(String leader, Plan newest) {
+    isWhole &= newest.seats().stream().map(Seat::rank).distinct().count() == plan.ranks();
     wires.reseat(newest.seats());
     liaison.follow(leader, newest.desk());
   }
 
-  /** Whether a new leader could go on with it. */
-  boolean sound() {
+  /** A new leader would lack what a rank that has left had sent. */
+  boolean canBeInherited() {
+    return sound() && isWhole;
+  }
+
+  private boolean sound() {
     return !givenUp.get();
   }
 
@@ -137,7 +144,8 @@ final class RankRun {
           new RankServices(wires, liaison, this::askVoters, new Reports(), pen, this::fail);
       boolean standsIn = seat.id() >= plan.ranks();
       Engine.Result result =
-          node.engine().run(title(), plan.spec(), liaison.brief(), standsIn, services, halted);
+          node.engine()
+              .run(title(), plan.spec(), part(), liaison.brief(), standsIn, services, halted);
       onCpuMillis.accept(result.cpuMillis());
       // The program does not hear of a message that could not be sent.
       if (sound()) liaison.report(Ending.done(wires.balance()), result.bytes());
@@ -158,6 +166,11 @@ final class RankRun {
     public void expect(long heapBytes) {
       expectedBytes.accumulateAndGet(heapBytes, Math::max);
     }
+  }
+
+  private Part part() {
+    if (!plan.hasSpeaker()) return Part.WHOLE;
+    return seat.rank() == 0 ? Part.SPEAKER : Part.RANGE;
   }
 
   private String title() {

@@ -61,7 +61,7 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   Decider<S> decider(Tenure<S, E, R> tenure, FileStore files, long nowMillis);
 
   /** What a round on this many accounts asks of the site. It must be quick. */
-  Needs needs(long accounts);
+  Needs needs(RoundSpec spec, long accounts);
 
   /** What a quick look at the site's data shows of an open round's graph, with no team. */
   default Vertices sureVertices(long round) {

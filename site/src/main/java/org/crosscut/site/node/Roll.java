@@ -365,9 +365,8 @@ final class Roll {
       long roomBytes = mate.answer == null ? Long.MAX_VALUE : mate.answer.roomBytes();
       long slowness = mate.answer == null ? 0 : mate.answer.slowness();
       int cores = mate.answer == null ? 0 : mate.answer.cores();
-      long rehearsal = mate.answer == null ? 0 : mate.answer.rehearsalMillis();
       if (wanted.test(mate))
-        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness, cores, rehearsal));
+        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness, cores));
     }
     return found;
   }

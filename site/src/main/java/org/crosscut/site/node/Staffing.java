@@ -62,9 +62,9 @@ final class Staffing implements Supervisor.Site {
     synchronized (roll) {
       while (true) {
         List<Legacy.Piece> pieces = roll.legacy(round, since);
-        Optional<Legacy> whole = Legacy.of(pieces);
+        Optional<Legacy> whole = Legacy.of(pieces, estimate.hasSpeaker());
         boolean mayGrow = roll.undecided() || (!pieces.isEmpty() && roll.awaitsWorkers());
-        if (whole.isPresent() || !mayGrow || calledOff.getAsBoolean()) {
+        if (whole.filter(Legacy::hasAllSeats).isPresent() || !mayGrow || calledOff.getAsBoolean()) {
           whole.ifPresent(legacy -> settleOn(legacy.seats().stream().map(Seat::node).toList()));
           return whole;
         }
@@ -105,7 +105,7 @@ final class Staffing implements Supervisor.Site {
 
   private void settleOn(List<String> team) {
     ranks = team.size();
-    build = roll.buildOf(team.getFirst());
+    build = roll.buildOf(team.getLast());
   }
 
   @Override
@@ -119,7 +119,16 @@ final class Staffing implements Supervisor.Site {
   private Optional<Needs> worthTrying() {
     List<Candidate> all = roll.hopedFor();
     return appetite()
-        .worthTrying(estimate, some -> node.lineup().team(all, some, ranks).isPresent());
+        .worthTrying(estimate, some -> node.lineup().team(all, some, keptRanks()).isPresent());
+  }
+
+  private int keptRanks() {
+    return estimate.hasSpeaker() ? 0 : ranks;
+  }
+
+  @Override
+  public boolean hasSpeaker() {
+    return estimate.hasSpeaker() && ranks > 1;
   }
 
   private String shortfall() {
@@ -180,6 +189,6 @@ final class Staffing implements Supervisor.Site {
   }
 
   private Optional<List<String>> team(List<Candidate> available) {
-    return builds.team(available, alike -> node.lineup().team(alike, needs, ranks));
+    return builds.team(available, alike -> node.lineup().team(alike, needs, keptRanks()));
   }
 }

@@ -76,6 +76,12 @@ final class TeamCalls {
     }
   }
 
+  /** Waits for something that only these calls can bring about. */
+  void awaitUnlessStopped(CompletableFuture<?> event) {
+    var _ = await(CompletableFuture.anyOf(event, stopped));
+    checkRunning();
+  }
+
   String leader() {
     return leader;
   }

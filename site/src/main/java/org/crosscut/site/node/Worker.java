@@ -90,7 +90,6 @@ public final class Worker {
         node.engine().build(),
         node.engine().roomBytes(),
         Parallel.threads(),
-        node.engine().rehearsalMillis(),
         node.computes(),
         own.map(Duties::behind).orElse(voter) || node.routes().isBroken(leader),
         slowness.millis(),
@@ -100,7 +99,7 @@ public final class Worker {
         since,
         runs.values().stream().map(RankRun::standing).toList(),
         runs.entrySet().stream()
-            .filter(run -> run.getValue().sound())
+            .filter(run -> run.getValue().canBeInherited())
             .map(Map.Entry::getKey)
             .toList(),
         voter ? null : node.troubles().current(),

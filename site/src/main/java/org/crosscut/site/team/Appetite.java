@@ -65,6 +65,7 @@ public final class Appetite {
     return new Needs(
         estimate.usefulRanks(),
         estimate.mostRanks(),
-        ranks -> Math.round(factor * estimate.heapBytes(ranks)));
+        ranks -> Math.round(factor * estimate.heapBytes(ranks)),
+        estimate.hasSpeaker());
   }
 }

@@ -14,6 +14,8 @@ import org.crosscut.net.mesh.Seat;
  * @param seats one for each rank, in order
  */
 public record Legacy(String team, List<Seat> seats) {
+  private static final String NOBODY = "the last speaker";
+
   /**
    * One seat that is running or has finished.
    *
@@ -23,16 +25,26 @@ public record Legacy(String team, List<Seat> seats) {
 
   /** A team of which no rank is missing. Of two seats that were racing, it has the one ahead. */
   public static Optional<Legacy> of(List<Piece> pieces) {
+    return of(pieces, false);
+  }
+
+  /** A speaker may be missing, since it needs nobody's log. Its seat is then at no node. */
+  public static Optional<Legacy> of(List<Piece> pieces, boolean hasSpeaker) {
     return pieces.stream()
         .collect(Collectors.groupingBy(Piece::team, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .flatMap(team -> ifWhole(team).stream())
+        .flatMap(team -> ifWhole(team, hasSpeaker).stream())
         .findFirst();
   }
 
-  private static Optional<Legacy> ifWhole(List<Piece> team) {
+  public boolean hasAllSeats() {
+    return !seats.getFirst().node().equals(NOBODY);
+  }
+
+  private static Optional<Legacy> ifWhole(List<Piece> team, boolean hasSpeaker) {
     Map<Integer, Seat> byRank = new TreeMap<>();
+    if (hasSpeaker) byRank.put(0, new Seat(0, 0, NOBODY));
     team.stream()
         .sorted(Comparator.comparingLong(Piece::taken))
         .forEach(piece -> byRank.put(piece.seat.rank(), piece.seat));

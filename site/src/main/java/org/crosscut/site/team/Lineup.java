@@ -18,13 +18,19 @@ import org.crosscut.site.NodeConfig.Member;
  * voters do too, but of those on one machine only one. With all the cores it is faster than they
  * would be together, and the others need neither its heap nor its compiled code.
  *
- * <p>The leader leaves its place to a follower on its machine. Where there are clients, only one
- * voter computes, and its fastest follower if there is one: a bank's ranks each repeat the work by
- * account, so a second would cost a third more CPU and save no heap. The others are its spares.
+ * <p>The leader leaves its place to a follower on its machine. Where there are clients, no more
+ * voters compute than are useful: one follower, or else the leader at rank 0, as the speaker, and
+ * followers as its ranges.
  *
  * @param hasClients whether the leader answers calls that should not wait, as a bank's does
+ * @param votersAreApart whether each counts as having a machine of its own, for tests
  */
-public record Lineup(List<Member> members, Member self, boolean hasClients) {
+public record Lineup(
+    List<Member> members, Member self, boolean hasClients, boolean votersAreApart) {
+  public Lineup(List<Member> members, Member self, boolean hasClients) {
+    this(members, self, hasClients, false);
+  }
+
   /** Beside this many workers the voters would add little, and need their memory for data. */
   private static final int WORKERS_TO_SPARE_VOTERS = 16;
 
@@ -36,28 +42,15 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   /** Cold workers in place of warm ones made a round 1.44 times as long. */
   private static final double AS_SLOW_AS_COLD = 1.5;
 
-  /** Less may be the noise in a rehearsal's time. */
-  private static final double CLEARLY_FASTER = 1.05;
-
   /**
    * A node that answers.
    *
    * @param roomBytes the heap that it can give a rank
    * @param prepared whether it has been chosen before, and so has its code compiled
    * @param slowness its {@link Slowness}
-   * @param rehearsalMillis the CPU time of its rehearsal, which is the same work on all nodes; or 0
    */
   public record Candidate(
-      Member member,
-      long roomBytes,
-      boolean prepared,
-      long slowness,
-      int cores,
-      long rehearsalMillis) {
-    private double millisACore() {
-      return (double) rehearsalMillis / Math.max(1, cores);
-    }
-  }
+      Member member, long roomBytes, boolean prepared, long slowness, int cores) {}
 
   /** The size of a team when all nodes are up and have room. */
   public int ranks(int useful) {
@@ -72,7 +65,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   /** Whether no other voter could compute in this node's place. */
   public boolean indispensable() {
     return !self.voter()
-        || members.stream().filter(node -> node.voter() && self.sharesWith(node)).count() == 1;
+        || members.stream().filter(node -> node.voter() && isHere(node)).count() == 1;
   }
 
   /**
@@ -86,7 +79,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
         .filter(node -> !node.member.equals(self) || (node.prepared && !hasClients))
         .map(Candidate::member)
         .filter(Member::voter)
-        .forEach(voter -> chosen.putIfAbsent(voter.place(), voter));
+        .forEach(voter -> chosen.putIfAbsent(placeOf(voter), voter));
     return available.stream()
         .map(Candidate::member)
         .filter(node -> !node.equals(self) && chosen.containsValue(node))
@@ -147,11 +140,10 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   private List<Candidate> order(int ranks, Collection<Candidate> available, Needs needs) {
     if (ranks == 0) return List.of();
     List<Candidate> fit = withRoom(available, needs, ranks);
-    List<Member> voters = voters(fit);
+    List<Member> voters = voters(fit, Math.max(ranks, needs.usefulRanks()));
     Stream<Member> first = voters.stream().limit(enoughWorkers(fit, ranks) ? 0 : voters.size());
     List<Member> followers = choose(fit);
-    Stream<Member> leader =
-        Stream.of(self).filter(_ -> followers.stream().noneMatch(self::sharesWith));
+    Stream<Member> leader = Stream.of(self).filter(_ -> followers.stream().noneMatch(this::isHere));
     Map<Member, Candidate> byMember = new HashMap<>();
     fit.forEach(node -> byMember.put(node.member, node));
     return Stream.of(first, workers(fit), voters.stream(), followers.stream(), leader)
@@ -171,37 +163,35 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
       int spares = workers > FEWEST_WORKERS_USED ? Math.ceilDiv(workers, WORKERS_A_SPARE) : 0;
       return Math.min(Math.max(useful, FEWEST_WORKERS_USED), workers - spares);
     }
-    int voters = voters(available).size();
+    int voters = voters(available, useful).size();
     return Math.clamp(useful, voters, voters + workers);
   }
 
-  /** The voters that compute if any do. */
-  private List<Member> voters(Collection<Candidate> available) {
+  /** The voters that compute if any do, in a round that has use for so many ranks. */
+  private List<Member> voters(Collection<Candidate> available, int useful) {
     List<Member> followers = choose(available);
     Stream<Member> leader =
         available.stream().map(Candidate::member).filter(node -> node.voter() && node.equals(self));
-    if (hasClients) return Stream.concat(fastest(followers, available), leader).limit(1).toList();
-    Stream<Member> here =
-        Stream.concat(followers.stream().filter(self::sharesWith), leader).limit(1);
-    return Stream.concat(here, followers.stream()).distinct().toList();
+    if (hasClients && useful == 1) {
+      return Stream.concat(followers.stream(), leader).limit(1).toList();
+    }
+    Stream<Member> here = Stream.concat(followers.stream().filter(this::isHere), leader).limit(1);
+    return Stream.concat(here, followers.stream())
+        .distinct()
+        .limit(hasClients ? useful : Long.MAX_VALUE)
+        .toList();
   }
 
-  /** The first, unless another is known to be clearly faster. All banks wait for the slowest. */
-  private static Stream<Member> fastest(List<Member> nodes, Collection<Candidate> available) {
-    return available.stream()
-        .filter(node -> nodes.contains(node.member))
-        .reduce((best, next) ->
-            next.rehearsalMillis > 0 && CLEARLY_FASTER * next.millisACore() < best.millisACore()
-                ? next
-                : best)
-        .map(Candidate::member)
-        .stream();
+  private String placeOf(Member node) {
+    return votersAreApart ? node.name() : node.place();
+  }
+
+  private boolean isHere(Member node) {
+    return placeOf(node).equals(placeOf(self));
   }
 
   private List<Candidate> everyone() {
-    return members.stream()
-        .map(node -> new Candidate(node, Long.MAX_VALUE, false, 0, 0, 0))
-        .toList();
+    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false, 0, 0)).toList();
   }
 
   /** Ranks have like shares, so voters with far fewer cores than the workers would hold them up. */
@@ -211,7 +201,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
     long voterCores = fewestCores(available, true);
     return workers >= Math.clamp(useful, 1, WORKERS_TO_SPARE_VOTERS)
         || (voterCores > 0
-            && workers * workerCores >= (workers + voters(available).size()) * voterCores);
+            && workers * workerCores >= (workers + voters(available, useful).size()) * voterCores);
   }
 
   private static int fewestCores(Collection<Candidate> nodes, boolean ofVoters) {

@@ -8,8 +8,15 @@ import java.util.function.IntToLongFunction;
  * @param usefulRanks the most that would make it faster
  * @param mostRanks the most that its program can run on, where memory needs more than are useful
  * @param heapBytesOfRank from the number of ranks, the peak heap of the one that needs most
+ * @param hasSpeaker whether a team of several is a speaker and one or two ranges. What such a team
+ *     sends does not depend on its size.
  */
-public record Needs(int usefulRanks, int mostRanks, IntToLongFunction heapBytesOfRank) {
+public record Needs(
+    int usefulRanks, int mostRanks, IntToLongFunction heapBytesOfRank, boolean hasSpeaker) {
+  public Needs(int usefulRanks, int mostRanks, IntToLongFunction heapBytesOfRank) {
+    this(usefulRanks, mostRanks, heapBytesOfRank, false);
+  }
+
   public Needs {
     if (mostRanks < 1) throw new IllegalArgumentException("mostRanks must be >= 1: " + mostRanks);
     usefulRanks = Math.clamp(usefulRanks, 1, mostRanks);

@@ -23,6 +23,7 @@ public final class Stillness {
   /** The first seat of a rank none of whose seats has moved for so long. */
   static Optional<Host> lasting(List<List<Host>> byRank, long millis, long nowMillis) {
     return byRank.stream()
+        .filter(seats -> !seats.isEmpty())
         .filter(seats -> seats.stream().allMatch(host -> host.stillMillis(nowMillis) >= millis))
         .map(List::getFirst)
         .max(Comparator.comparingLong(host -> host.stillMillis(nowMillis)));

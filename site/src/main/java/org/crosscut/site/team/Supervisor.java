@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ import org.crosscut.site.team.Ending.Kind;
  * second seat at a spare, which runs it again from its peers' logs. The two race. The spare takes
  * over once it is ahead, and is let go if the first recovers, so a false alarm costs the team
  * nothing and alarms can be early. Only without a spare does long trouble end the team.
+ *
+ * <p>A bank's two ranges are not replayed: their {@link Pairing} has one take over from the other.
+ * Its speaker, and a range that is alone, need no log to be run again.
  *
  * <p>Ranks are meant to be deterministic, but the result does not rest on that: after any replay it
  * counts only if the seats' hashes show that each received just what the others sent.
@@ -54,6 +58,11 @@ public final class Supervisor {
       return loss;
     }
 
+    /** Whether rank 0 is a speaker, and the others are ranges. */
+    default boolean hasSpeaker() {
+      return false;
+    }
+
     /** For the log. */
     void note(String event);
   }
@@ -82,6 +91,8 @@ public final class Supervisor {
   private final Distrust distrust;
   private final Partings partings;
   private final Deadline deadline;
+  private final Pairing pairing;
+  private final boolean isInherited;
   private final int[] standIns;
   private int seatsMade;
 
@@ -109,6 +120,8 @@ public final class Supervisor {
     this.site = site;
     this.standIns = new int[seats.size()];
     this.deadline = new Deadline(nowMillis);
+    this.pairing = new Pairing(nowMillis);
+    this.isInherited = seatsMade > seats.size();
     this.seatsMade = seatsMade;
     for (Seat seat : seats) {
       hosts.add(new ArrayList<>());
@@ -143,19 +156,29 @@ public final class Supervisor {
         : OptionalInt.empty();
   }
 
+  /** Whether each rank has finished, or has left. */
+  public boolean hasAllResults() {
+    return all().allMatch(host -> balanceByRank.containsKey(host.seat.rank()));
+  }
+
   /** May change the {@link #seats}. Returns the team's ending once it has one. */
   public Optional<Ending> step(long nowMillis) {
-    if (balanceByRank.size() == hosts.size()) {
+    if (hasAllResults()) {
       long balance = balanceByRank.values().stream().mapToLong(Long::longValue).sum();
       return Optional.of(
-          !replayed() || balance == 0
+          !replayed() || site.hasSpeaker() || balance == 0
               ? Ending.done(0)
               : Ending.of(Kind.ABORTED, "a rank sent other messages when it was run again"));
     }
     all().forEach(host -> host.watch(nowMillis));
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
+    for (Host host : all().toList()) {
+      Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
+      if (trouble != null) host.suffer(trouble, nowMillis);
+    }
+    if (isPaired(1)) pairing.watch(otherRange(2), otherRange(1), nowMillis);
     for (int rank = 0; rank < hosts.size(); rank++) {
-      Optional<Ending> ending = tend(rank, blamed, nowMillis);
+      Optional<Ending> ending = tend(rank, nowMillis);
       if (ending.isPresent()) return ending;
     }
     return Stillness.lasting(hosts, Stillness.HOPELESS_MILLIS, nowMillis)
@@ -170,11 +193,10 @@ public final class Supervisor {
         .map(host -> host.complaint(nowMillis));
   }
 
-  private Optional<Ending> tend(int rank, Map<Host, Partings.Blame> blamed, long nowMillis) {
+  private Optional<Ending> tend(int rank, long nowMillis) {
     List<Host> seated = hosts.get(rank);
+    if (seated.isEmpty()) return Optional.empty();
     for (Host host : seated) {
-      Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
-      if (trouble != null) host.suffer(trouble, nowMillis);
       boolean starved = host.tight() && host.loss(nowMillis) != null;
       List<String> cost = starved ? distrust.lostWhileTight(host) : List.of();
       if (!cost.isEmpty()) {
@@ -190,6 +212,10 @@ public final class Supervisor {
     Host host = seated.getFirst();
     Ending loss = host.loss(nowMillis);
     if (loss != null) return replace(host, loss, nowMillis);
+    if (isPaired(rank) && needed(host)) {
+      Optional<String> complaint = pairing.complaint(host, otherRange(rank), nowMillis);
+      if (complaint.isPresent()) return handOver(host, complaint.get());
+    }
     Trouble trouble = host.trouble;
     if (host.troubledMillis < nowMillis
         || !needed(host)
@@ -234,6 +260,7 @@ public final class Supervisor {
       return Optional.of(replayed() ? Ending.of(Kind.ABORTED, loss.reason()) : loss);
     }
     if (!needed(host)) return Optional.empty();
+    if (isPaired(host.seat.rank())) return handOver(host, loss.reason());
     distrust.passOver(host.node());
     // A program that fails at a second node would fail at every spare in turn.
     boolean failedAgain = host.ending != null && !host.done() && host.seat.id() >= hosts.size();
@@ -241,6 +268,29 @@ public final class Supervisor {
       return Optional.of(Ending.of(Kind.ABORTED, loss.reason()));
     }
     dismiss(host, loss.reason());
+    return Optional.empty();
+  }
+
+  /** Whether the rank is one of two ranges that both have their seats. */
+  private boolean isPaired(int rank) {
+    return site.hasSpeaker()
+        && rank > 0
+        && hosts.size() == 3
+        && hosts.stream().noneMatch(List::isEmpty);
+  }
+
+  private Host otherRange(int rank) {
+    return hosts.get(3 - rank).getFirst();
+  }
+
+  /** A new leader may not have all that the range had sent in its finished steps. */
+  private Optional<Ending> handOver(Host range, String reason) {
+    distrust.passOver(range.node());
+    if (isInherited) return Optional.of(Ending.of(Kind.ABORTED, reason));
+    site.note(
+        "%s runs its step alone, and so that of rank %d again, since %s"
+            .formatted(otherRange(range.seat.rank()).node(), range.seat.rank(), reason));
+    dismiss(range, reason);
     return Optional.empty();
   }
 
@@ -257,11 +307,22 @@ public final class Supervisor {
   private boolean standIn(Host host, Trouble trouble, long nowMillis) {
     int rank = host.seat.rank();
     if (unrepeatable.contains(rank)
+        || isPaired(rank)
         || standIns[rank] >= EARLY_STAND_INS + (trouble.lasting() ? 1 : 0)) {
       return false;
     }
     Map<String, Long> load =
         all().collect(Collectors.groupingBy(Host::node, Collectors.counting()));
+    // A speaker needs little memory beside a range, as in a team of one.
+    Set<String> withSpeaker =
+        hosts.getFirst().stream()
+            .filter(_ -> site.hasSpeaker())
+            .map(Host::node)
+            .collect(Collectors.toSet());
+    ToLongFunction<Spare> room =
+        spare ->
+            spare.room
+                + ((site.hasSpeaker() && rank == 0) || withSpeaker.contains(spare.node) ? 1 : 0);
     boolean late = trouble.millis() >= SHARE_MILLIS;
     boolean risky = host.tight() || distrust.mayExhaust(rank);
     Optional<Spare> found =
@@ -269,7 +330,8 @@ public final class Supervisor {
             .filter(spare -> !triedAgain.contains(spare.node))
             .filter(spare ->
                 !spare.node.equals(host.node()) && (trouble.lasting() || !passedOver(spare)))
-            .filter(spare -> load.getOrDefault(spare.node, 0L) < (late ? spare.room : 1))
+            .filter(
+                spare -> load.getOrDefault(spare.node, 0L) < (late ? room.applyAsLong(spare) : 1))
             .filter(spare -> !spare.reserved || ((late || !spare.needed) && !risky))
             .min(
                 Comparator.comparing(this::passedOver)

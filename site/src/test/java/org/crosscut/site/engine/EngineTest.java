@@ -169,7 +169,9 @@ class EngineTest {
     RankServices services =
         new RankServices(
             node, node, (_, _, request) -> request, node.staged::complete, noted, _ -> {});
-    return engine.run("test", SPEC, script.getBytes(UTF_8), standsIn, services, halt).bytes();
+    return engine
+        .run("test", SPEC, Part.WHOLE, script.getBytes(UTF_8), standsIn, services, halt)
+        .bytes();
   }
 
   private static byte[] noise(int length) {

@@ -16,7 +16,7 @@ class BuildsTest {
           .mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3))
           .toList();
   private final List<Candidate> all =
-      voters.stream().map(node -> new Candidate(node, 100, false, 0, 1, 0)).toList();
+      voters.stream().map(node -> new Candidate(node, 100, false, 0, 1)).toList();
 
   @Test
   @KnownBug("halfway through an upgrade, only three of five voters compute together")

@@ -35,7 +35,7 @@ class LineupTest {
 
   private static List<Candidate> up(List<Member> nodes, Member... prepared) {
     return nodes.stream()
-        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0, 1, 0))
+        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0, 1))
         .toList();
   }
 
@@ -49,29 +49,16 @@ class LineupTest {
   }
 
   @Test
-  void aBanksFastestFollowerComputes() {
-    Lineup lineup = new Lineup(List.of(A, D, E), A, true);
-    assertEquals(
-        List.of("e"),
-        team(lineup, List.of(timed(A, 10, 4), timed(D, 140, 4), timed(E, 100, 4)), 3));
-    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 140, 8), timed(E, 100, 4)), 3));
-    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 102, 4), timed(E, 100, 4)), 3));
-    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 140, 4), timed(E, 0, 4)), 3));
-    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 0, 4), timed(E, 100, 4)), 3));
-  }
-
-  @Test
   void votersLeaveARoundToAMuchLargerWorker() {
     List<Member> all = withWorkers(1, A, D);
     Lineup lineup = new Lineup(all, A, true);
+    assertEquals(List.of("w0"), team(lineup, List.of(sized(D, 4), sized(all.getLast(), 8)), 9));
     assertEquals(
-        List.of("w0"), team(lineup, List.of(timed(D, 0, 4), timed(all.getLast(), 0, 8)), 9));
-    assertEquals(
-        List.of("d", "w0"), team(lineup, List.of(timed(D, 0, 4), timed(all.getLast(), 0, 4)), 9));
+        List.of("d", "w0"), team(lineup, List.of(sized(D, 4), sized(all.getLast(), 4)), 9));
   }
 
-  private static Candidate timed(Member node, long rehearsalMillis, int cores) {
-    return new Candidate(node, ROOM, true, 0, cores, rehearsalMillis);
+  private static Candidate sized(Member node, int cores) {
+    return new Candidate(node, ROOM, true, 0, cores);
   }
 
   @Test
@@ -103,14 +90,23 @@ class LineupTest {
   }
 
   @Test
-  void whereThereAreClientsOneFollowerComputesUnlessMoreMemoryIsNeeded() {
+  void whereThereAreClientsOneFollowerComputesUnlessMoreAreUseful() {
     List<Member> all = List.of(A, D, E);
     Lineup lineup = new Lineup(all, D, true);
-    assertEquals(1, lineup.ranks(9));
-    assertEquals(List.of("a"), team(lineup, up(all), 2));
-    assertEquals(List.of("e"), team(lineup, up(List.of(D, E)), 2));
-    assertEquals(Optional.of(List.of("a", "e", "d")), lineup.team(up(all), needs(2, 2.5), 0));
+    assertEquals(List.of("a"), team(lineup, up(all), 1));
+    assertEquals(List.of("e"), team(lineup, up(List.of(D, E)), 1));
+    assertEquals(List.of("d", "a", "e"), team(lineup, up(all), 3));
+    assertEquals(List.of("d", "e"), team(lineup, up(List.of(D, E)), 3));
+    assertEquals(List.of("a", "e"), team(lineup, up(List.of(A, E)), 3));
     assertEquals(1, new Lineup(List.of(D), D, true).ranks(9));
+  }
+
+  @Test
+  void aBankOfFiveVotersSeatsThreeAndOneMachineOnlyIfItsVotersCountAsApart() {
+    List<Member> five = List.of(A, D, E, voter("f", "four", null), voter("g", "five", null));
+    assertEquals(List.of("e", "a", "d"), team(new Lineup(five, E, true), up(five), 3));
+    List<Member> local = List.of(A, B, C);
+    assertEquals(List.of("b", "a", "c"), team(new Lineup(local, B, true, true), up(local), 3));
   }
 
   @Test
@@ -132,9 +128,7 @@ class LineupTest {
   void aFollowerWithMoreCoresIsAQuickerSpareThanAWorker() {
     List<Member> all = withWorkers(1, A, D);
     List<Candidate> nodes =
-        all.stream()
-            .map(node -> new Candidate(node, ROOM, true, 0, node.voter() ? 4 : 1, 0))
-            .toList();
+        all.stream().map(node -> new Candidate(node, ROOM, true, 0, node.voter() ? 4 : 1)).toList();
     assertEquals(
         List.of("d", "w0", "a"),
         new Lineup(all, A, true)
@@ -161,8 +155,7 @@ class LineupTest {
     for (int round = 0; round < 5; round++) {
       List<Candidate> available =
           IntStream.range(0, 4)
-              .mapToObj(
-                  n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis(), 1, 0))
+              .mapToObj(n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis(), 1))
               .toList();
       List<String> team = team(new Lineup(all, A, true), available, 3);
       for (int n = 0; n < 4; n++) {
@@ -175,13 +168,13 @@ class LineupTest {
   }
 
   @Test
-  void besideFewWorkersOneFollowerComputesToo() {
+  void besideFewWorkersAVoterOfEachMachineComputesToo() {
     Member e = voter("e", "two", null);
     List<Member> all = withWorkers(1, A, B, D, e);
     Lineup lineup = new Lineup(all, A, true);
-    assertEquals(2, lineup.ranks(9));
+    assertEquals(3, lineup.ranks(3));
     assertTrue(new Lineup(all, all.getLast(), true).indispensable());
-    assertEquals(List.of("b", "w0"), team(lineup, up(all, e), 9));
+    assertEquals(List.of("b", "e", "w0"), team(lineup, up(all, e), 3));
   }
 
   @Test

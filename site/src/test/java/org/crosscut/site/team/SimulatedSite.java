@@ -212,7 +212,7 @@ final class SimulatedSite implements Supervisor.Site {
   private List<Candidate> prompt() {
     return machines.stream()
         .filter(machine -> machine.pulse.prompt(now))
-        .map(machine -> new Candidate(machine.member, roomBytes, true, 0, 1, 0))
+        .map(machine -> new Candidate(machine.member, roomBytes, true, 0, 1))
         .toList();
   }
 
