@@ -47,7 +47,11 @@ record Description(JsonNode document) {
       if (method.equals("PUT")) {
         return Request.putJson(
             path.replace("{source}", Published.SOURCE),
-            path.endsWith("/names") ? "{\"limit\": 2000000000}" : Published.PROFILE);
+            switch (path) {
+              case "/v1/names" -> "{\"limit\": 2000000000}";
+              case "/v1/times" -> "{\"days\": 14}";
+              default -> Published.PROFILE;
+            });
       }
       if (method.equals("POST")) {
         return text.path("requestBody").path("content").has("text/csv")

@@ -40,6 +40,8 @@ record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake, LostProf
         TransferRoutes.refusing(this::declare));
     api.get("/v1/names", INGEST_OR_ADMIN, request -> Api.json(request, current().names()));
     api.put("/v1/names", Api.ADMIN, Action.LIMIT_NAMES, TransferRoutes.refusing(this::limit));
+    api.get("/v1/times", INGEST_OR_ADMIN, this::times);
+    api.put("/v1/times", Api.ADMIN, Action.KEEP_TIMES, TransferRoutes.refusing(this::keepTimes));
     api.metrics()
         .gauge(
             "ledger_names",
@@ -77,16 +79,29 @@ record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake, LostProf
   }
 
   private void limit(Context request) {
-    JsonNode limit;
+    intake.limitNames(number(request, "limit", "names"));
+    Api.json(request, current().names());
+  }
+
+  private void times(Context request) {
+    Api.json(request, Map.of("days", current().recent().days()));
+  }
+
+  private void keepTimes(Context request) {
+    intake.keepTimes(Math.clamp(number(request, "days", "days"), -1, Integer.MAX_VALUE));
+    times(request);
+  }
+
+  private static long number(Context request, String field, String unit) {
+    JsonNode number;
     try {
-      limit = Json.MAPPER.readTree(request.bodyAsBytes()).path("limit");
+      number = Json.MAPPER.readTree(request.bodyAsBytes()).path(field);
     } catch (JacksonException _) {
       throw new ApiError(400, "the body is not JSON");
     }
-    if (!limit.isIntegralNumber() || !limit.canConvertToLong()) {
-      throw new ApiError(400, "give limit, a whole number of names");
+    if (!number.isIntegralNumber() || !number.canConvertToLong()) {
+      throw new ApiError(400, "give " + field + ", a whole number of " + unit);
     }
-    intake.limitNames(limit.asLong());
-    Api.json(request, current().names());
+    return number.asLong();
   }
 }

@@ -65,6 +65,7 @@ public record AuditEntry(
     REMOVE_VOTER,
     DECLARE_SOURCE,
     LIMIT_NAMES,
+    KEEP_TIMES,
     START_TRACE,
     READ_TRACE,
     READ_ALERTS,
@@ -78,7 +79,7 @@ public record AuditEntry(
     int level() {
       return switch (this) {
         case DECLARE_SOURCE, LIMIT_NAMES, OTHER_CALL -> Levels.GUARDS;
-        case START_TRACE, READ_TRACE, READ_ALERTS -> Levels.FOURTH;
+        case KEEP_TIMES, START_TRACE, READ_TRACE, READ_ALERTS -> Levels.FOURTH;
         default -> 0;
       };
     }

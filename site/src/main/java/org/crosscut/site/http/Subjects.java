@@ -28,6 +28,7 @@ record Subjects(String site, ServedClusterings clusterings) {
           case ADMIT, LEAVE -> field(request, "bank");
           case ADD_VOTER, REMOVE_VOTER -> ifNode(field(request, "node"));
           case DECLARE_SOURCE -> request.pathParam("source");
+          case KEEP_TIMES -> field(request, "days");
           case LIMIT_NAMES -> field(request, "limit");
           case READ_TRACE -> request.pathParamMap().get("id");
           case OTHER_CALL -> call.route.label();
