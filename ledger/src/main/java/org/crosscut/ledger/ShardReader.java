@@ -63,6 +63,21 @@ public final class ShardReader {
     if (held > 0) visitor.paid(pairs(shard.number(), held));
   }
 
+  /** Shows each pair's exact sum once, whatever its sign. Its tally has only the net count. */
+  public void forEachSum(Shard shard, Tail.Visitor visitor) {
+    Sums sums = shard.sums();
+    for (int size = byPair.next(sums); size > 0; size = byPair.next(sums)) {
+      showSums(shard, size, visitor);
+    }
+  }
+
+  private void showSums(Shard shard, int size, Tail.Visitor visitor) {
+    for (int i = 0; i < size; i++) {
+      long key = byPair.key(i);
+      visitor.add(shard.account(Run.major(key)), Run.minor(key), byPair.amount(i), byPair.count(i));
+    }
+  }
+
   private void weigh(Weighting weighting, int size, double[] sums, float[] into, int first) {
     Hoist.arrays(sums, into);
     if (weighting == Weighting.AMOUNT) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labelIndex the file that makes a {@code LabelTable} of the parts
  * @param labelParts the names of the parts' files, which the voters already have
- * @param blocks likewise those of the blocks for the next round
+ * @param blocks empty; release 0.6 kept files of blocks for its next round
  * @param auditParts likewise those of the {@code AuditPseudonyms}, if the round is audited
  * @param flows likewise that of the {@code FlowFile}, if the bank has searched for flows
  */
@@ -28,10 +28,6 @@ public record BankResult(
 
   BankResult withFlows(@Nullable String file) {
     return new BankResult(labelIndex, labelParts, blocks, auditParts, file);
-  }
-
-  BankResult withBlocks(List<String> files) {
-    return new BankResult(labelIndex, labelParts, files, auditParts, flows);
   }
 
   /** For the way from rank 0 to the leader. */

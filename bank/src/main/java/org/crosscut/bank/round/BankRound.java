@@ -1,9 +1,8 @@
 package org.crosscut.bank.round;
 
-import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.flows.FlowSearch;
-import org.crosscut.bank.round.build.BuiltShare;
+import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.upload.Post;
@@ -33,16 +32,15 @@ public record BankRound(RoundSpec spec, int bank) {
     SpareMemory.OF_PROCESS.reclaimHeap();
     Voters voters = new MarkedVoters(given);
     try (Opening opening = new Opening(this, team, courier, brief, voters, progress);
-        BuiltShare built = opening.build()) {
+        Share share = opening.build()) {
       Post post = opening.align();
       SpareMemory.OF_PROCESS.reclaimHeap();
-      Sparsifying.upload(built.share(), post, progress, spec, bank);
+      Sparsifying.upload(share, post, progress, spec, bank);
       SpareMemory.OF_PROCESS.reclaimHeap();
       try (FlowSearch flows =
           new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, voters, progress)) {
-        Optional<BankResult> result = new Closing(built, post, voters, progress, brief).run();
-        List<String> blocks = opening.blockFiles();
-        return result.map(found -> found.withBlocks(blocks).withFlows(flows.await()));
+        Optional<BankResult> result = new Closing(share, post, voters, progress, brief).run();
+        return result.map(found -> found.withFlows(flows.await()));
       }
     }
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param accounts the dictionary's size at the cut
  * @param earlier the bank's last label table, if it has one that can be read
- * @param blocks the files of its {@link KeptBlocks}, or none
+ * @param blocks unused; release 0.6 kept files of blocks from round to round
  * @param flows null if the bank does not search for flows; only rank 0 needs it
  * @param incomeKey for exact comparisons of sums with peers; only rank 0 has it
  */

@@ -2,17 +2,17 @@ package org.crosscut.bank.round;
 
 import java.util.List;
 import java.util.Objects;
-import org.crosscut.bank.round.build.BuiltShare;
-import org.crosscut.bank.round.build.KeptBlocks;
+import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.ShareSource;
-import org.crosscut.bank.round.close.Gathering;
+import org.crosscut.bank.round.build.Shares;
 import org.crosscut.bank.round.names.Directory;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Pool;
 import org.crosscut.base.Progress;
+import org.crosscut.base.Weighting;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.ShardReader;
 import org.crosscut.protocol.Courier;
@@ -20,8 +20,8 @@ import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One rank's start of a round, from the cut to the aligned share. The peers agree on the names, and
- * the voters store new blocks, while the pairs are sorted.
+ * One rank's start of a round, from the cut to the aligned share. The peers agree on the names
+ * while the pairs are sorted.
  */
 final class Opening implements AutoCloseable {
   private final RoundSpec spec;
@@ -31,7 +31,6 @@ final class Opening implements AutoCloseable {
   private final Brief brief;
   private final Voters voters;
   private final Progress progress;
-  private @Nullable Aside<List<String>> storingBlocks;
   private @Nullable Aside<RowMap> aligning;
   private @Nullable Post post;
 
@@ -47,14 +46,15 @@ final class Opening implements AutoCloseable {
   }
 
   /** The share, whose alignment has then begun. Collective. */
-  BuiltShare build() {
+  Share build() {
     progress.stage("names");
     long ids = brief.accounts();
     progress.expect(ShareMemory.guess(ids, ShareMemory.USUAL_PAIRS_AN_ID * ids).peakBytes());
-    try (Cut cut = new Cut()) {
-      KeptBlocks kept = new KeptBlocks(spec.round(), brief.blocks(), voters::file);
-      return BuiltShare.of(team, cut, kept, cut, progress);
-    }
+    return build(new Cut());
+  }
+
+  private Share build(Cut cut) {
+    return Shares.build(team, cut, null, null, cut, progress);
   }
 
   /** Waits for the peers. What the alignment holds is then free before the sampler's peak. */
@@ -66,44 +66,25 @@ final class Opening implements AutoCloseable {
     return post;
   }
 
-  /** At rank 0, the files of {@link KeptBlocks} for the next round. Collective. */
-  List<String> blockFiles() {
-    return storingBlocks == null
-        ? brief.blocks()
-        : Gathering.fileNames(team, storingBlocks.await());
-  }
-
   @Override
   public void close() {
-    if (storingBlocks != null) storingBlocks.close();
     if (aligning != null) aligning.close();
     if (post != null) post.map().close();
   }
 
   /** Lets the directory go once the vertices are numbered. */
-  private final class Cut implements ShareSource, BuiltShare.Listener, AutoCloseable {
+  private final class Cut implements ShareSource, ShareSource.Names, Shares.Listener {
     private final Pool<ShardReader> readers = new Pool<>(ShardReader::new);
-    private @Nullable Directory directory;
-    private @Nullable Aside<Directory> naming =
-        new Aside<>(
-            "names",
-            () ->
-                Directory.read(
-                    team, spec, bank, brief.greeting(), courier, voters, brief.accounts()));
-
-    @Override
-    public void awaitNames() {
-      directory = Objects.requireNonNull(naming).await();
-      naming = null;
-    }
-
-    @Override
-    public void close() {
-      if (naming != null) naming.close();
-    }
+    private @Nullable Directory directory =
+        Directory.read(team, spec, bank, brief.greeting(), courier, voters, brief.accounts());
 
     private Directory directory() {
       return Objects.requireNonNull(directory);
+    }
+
+    @Override
+    public List<Integer> members() {
+      return spec.numbers();
     }
 
     @Override
@@ -117,6 +98,21 @@ final class Opening implements AutoCloseable {
     }
 
     @Override
+    public long numbering() {
+      return 0;
+    }
+
+    @Override
+    public Weighting weights() {
+      return spec.weights();
+    }
+
+    @Override
+    public Names names(int page) {
+      return this;
+    }
+
+    @Override
     public int holder(int id) {
       return directory().holder(id);
     }
@@ -127,35 +123,22 @@ final class Opening implements AutoCloseable {
     }
 
     @Override
-    public boolean hasStrangers() {
-      return directory().hasStrangers();
-    }
-
-    @Override
-    public Order sort(int[] tagOfId) {
-      return directory().sort(tagOfId);
-    }
-
-    @Override
     public void read(int shard, ShardReader.PairVisitor visitor) {
       readers.use(reader -> reader.forEachPair(voters.shard(shard), spec.weights(), visitor));
     }
 
     @Override
-    public void foundBlocks(List<byte[]> files) {
-      storingBlocks =
-          new Aside<>(
-              "blocks", () -> files.stream().map(file -> voters.store(team.rank(), file)).toList());
-    }
-
-    @Override
-    public void numbered(int[] vertexOfId, int[] blockStarts, ShareMemory memory) {
-      progress.expect(memory.peakBytes());
+    public void numbered(int[] vertexOfId, long[] live, int[] pieceStarts, int vertices) {
+      int own = pieceStarts[pieceStarts.length - 1];
+      long ids = vertexOfId.length;
+      ShareMemory memory =
+          new ShareMemory(ids, own, vertices - own, ShareMemory.USUAL_PAIRS_AN_ID * ids);
+      directory().sort(vertexOfId);
       aligning =
           directory()
               .align(
                   vertexOfId,
-                  blockStarts,
+                  pieceStarts,
                   (paid, unmirrored) -> progress.expect(memory.peakBytes(paid, unmirrored)));
       directory = null;
     }

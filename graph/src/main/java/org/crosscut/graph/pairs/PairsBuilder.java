@@ -21,23 +21,56 @@ public final class PairsBuilder implements AutoCloseable {
   private static final int WAITING = 1 << 9;
   private static final int LANES_A_STEP = 32;
 
-  private final Tiles tiles;
   private final Pages pages = new Pages();
-  private final int spans;
+  private final boolean isShownAll;
+  private Tiles tiles;
+  private int spans;
 
   /** Entries that a writer collects for a lane before it takes the lane's lock. */
   private final int batch;
 
-  private final Lane[] lanes;
+  private Lane[] lanes;
   private final Queue<Writer> idle = new ConcurrentLinkedQueue<>();
   private boolean isBuilt;
 
   public PairsBuilder(Tiles tiles) {
+    this(tiles, false);
+  }
+
+  private PairsBuilder(Tiles tiles, boolean isShownAll) {
+    this.isShownAll = isShownAll;
     this.tiles = tiles;
     this.spans = (tiles.vertices() >> Lane.SPAN_BITS) + 1;
     this.batch = Math.clamp(tiles.vertices() / VERTICES_A_BATCHED_ENTRY, 1 << 8, 1 << 10);
     this.lanes = new Lane[tiles.count() * spans];
     Arrays.setAll(lanes, _ -> new Lane(pages));
+  }
+
+  /** One to which every rank adds every pair. Each keeps its own tiles' entries, and sends none. */
+  public static PairsBuilder shownAll(Tiles tiles) {
+    return new PairsBuilder(tiles, true);
+  }
+
+  /** Goes on with tiles that begin with the present ones. All writers must be closed. */
+  public void grow(Tiles more) {
+    flushWriters();
+    Lane[] before = lanes;
+    int spansBefore = spans;
+    tiles = more;
+    spans = (more.vertices() >> Lane.SPAN_BITS) + 1;
+    lanes = new Lane[more.count() * spans];
+    Arrays.setAll(lanes, _ -> new Lane(pages));
+    for (int lane = 0; lane < before.length; lane++) {
+      lanes[lane / spansBefore * spans + lane % spansBefore] = before[lane];
+    }
+  }
+
+  private void flushWriters() {
+    for (Writer writer; (writer = idle.poll()) != null; ) {
+      for (int lane = 0; lane < lanes.length; lane++) {
+        writer.flush(lane);
+      }
+    }
   }
 
   /** A writer for one thread, until it is closed. One for each task costs nothing. */
@@ -92,6 +125,14 @@ public final class PairsBuilder implements AutoCloseable {
         }
       }
       addWaiting(v);
+    }
+
+    /** As {@link #add}, for the first of some pairs. Their weights must be positive. */
+    public void addPairs(int size, int[] u, int[] v, float[] weight) {
+      if (code.length < size) code = new int[weight.length];
+      Columns.toBits(size, weight, code);
+      toCodesInPlace(size, code);
+      for (int i = 0; i < size; i++) addCoded(u[i], v[i], code[i]);
     }
 
     private static void toCodesInPlace(int size, int[] bits) {
@@ -179,7 +220,9 @@ public final class PairsBuilder implements AutoCloseable {
     }
 
     private void flush(int lane) {
-      lanes[lane].add(batches, lane * batch, lane * batch + sizes[lane]);
+      if (!isShownAll || tiles.isMine(lane / spans)) {
+        lanes[lane].add(batches, lane * batch, lane * batch + sizes[lane]);
+      }
       sizes[lane] = 0;
     }
 
@@ -191,12 +234,8 @@ public final class PairsBuilder implements AutoCloseable {
 
   /** Call it once, after all writers are closed. Collective. */
   public Pairs build() {
-    for (Writer writer; (writer = idle.poll()) != null; ) {
-      for (int lane = 0; lane < lanes.length; lane++) {
-        writer.flush(lane);
-      }
-    }
-    if (tiles.team().size() > 1) route(tiles.team());
+    flushWriters();
+    if (!isShownAll && tiles.team().size() > 1) route(tiles.team());
     Pool<LaneSorter> sorters = new Pool<>(LaneSorter::new);
     Pairs pairs =
         Pairs.write(

@@ -303,7 +303,7 @@ class AlignmentTest {
     int own = 0;
     int ghost = live.cardinality();
     Arrays.setAll(vertex, id -> live.get(id) ? 0 : -1);
-    for (int id : directory.sort(vertex).ids()) {
+    for (int id : directory.sort(vertex)) {
       vertex[id] = !live.get(id) ? -1 : directory.holder(id) == bank ? own++ : --ghost;
     }
     try (RowMap map = directory.align(vertex, new int[] {0, own}, (_, _) -> {}).await();

@@ -160,7 +160,7 @@ class RoundTest extends Rounds {
   }
 
   @Test
-  void aLaterRoundOnAnotherTeamBuildsOnTheBlocksOfTheFirst() {
+  void aLaterRoundMayRunOnAnotherTeam() {
     List<Snapshot> snapshots = snapshots(PAYMENTS, true);
     Result first =
         new InProcessRound(spec(PAYMENTS, 1, 1), snapshots, _ -> Progress.NONE)
@@ -170,11 +170,6 @@ class RoundTest extends Rounds {
             .after(first)
             .attempt(new Switchboard(), site -> 1 + site);
     assertTableIsTrue(PAYMENTS, later);
-    for (int bank = 0; bank < first.banks().size(); bank++) {
-      assertEquals(1, first.banks().get(bank).blocks().size());
-      assertArrayEquals(
-          first.banks().get(bank).blocks().toArray(), later.banks().get(bank).blocks().toArray());
-    }
   }
 
   @Test

@@ -108,7 +108,8 @@ public final class Decimal {
     return wide == null ? doubleValue(units, scale) : wide.doubleValue();
   }
 
-  static double doubleValue(long units, int scale) {
+  /** As {@link #doubleValue()}. */
+  public static double doubleValue(long units, int scale) {
     boolean exactOperands = scale >= 0 && scale < TENS.length && beyondADouble(units) == 0;
     return exactOperands
         ? units / TENS_AS_DOUBLES[scale]
@@ -116,7 +117,7 @@ public final class Decimal {
   }
 
   /** The same for many of one scale, in loops that the JIT vectorizes. */
-  static void doubleValues(int count, long[] units, int scale, double[] into) {
+  public static void doubleValues(int count, long[] units, int scale, double[] into) {
     Hoist.arrays(units, into);
     long inexact = 0;
     for (int i = 0; i < count; i++) inexact |= beyondADouble(units[i]);

@@ -130,7 +130,7 @@ public final class Totals {
   }
 
   /** Overwritten by the next call. */
-  Decimal amount(int place) {
+  public Decimal amount(int place) {
     int scale = (byte) notes[place];
     return scale == WIDE ? wide.get(place) : amount.set(units[place], scale);
   }

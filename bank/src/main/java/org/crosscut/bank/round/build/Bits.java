@@ -17,6 +17,14 @@ public final class Bits {
     return new long[Math.ceilDiv(size, Long.SIZE)];
   }
 
+  /** All numbers below {@code size}. */
+  static long[] allBelow(int size) {
+    long[] bits = below(size);
+    Arrays.fill(bits, -1L);
+    if (size > 0) bits[bits.length - 1] >>>= -size;
+    return bits;
+  }
+
   public static boolean has(long[] bits, int number) {
     return (bits[number >>> 6] >>> number & 1) != 0;
   }
@@ -29,6 +37,19 @@ public final class Bits {
   /** The same for some bits of the word that has this number. */
   public static void addWord(long[] bits, int number, long word) {
     var _ = (long) WORDS.getAndBitwiseOr(bits, number >>> 6, word);
+  }
+
+  /**
+   * Adds the first numbers, and overwrites them. Only those that are missing cost an atomic step.
+   */
+  static void addAll(long[] bits, int[] numbers, int count) {
+    int missing = 0;
+    for (int i = 0; i < count; i++) {
+      int number = numbers[i];
+      numbers[missing] = number;
+      missing += (int) (~bits[number >>> 6] >>> number) & 1;
+    }
+    for (int i = 0; i < missing; i++) add(bits, numbers[i]);
   }
 
   /** The places of those of the first numbers that are in the set. It takes no branch on a bit. */

@@ -52,10 +52,10 @@ final class Blocks {
    * Replaces each id's label by its block, which is 0 for one with no pair, and returns the number
    * of blocks.
    */
-  static int nameInPlace(ShareSource source, byte[] degree, int[] label) {
+  static int nameInPlace(Holders holders, byte[] degree, int[] label) {
     List<Int2IntOpenHashMap> parts =
         Parallel.mapRanges(
-            label.length, GRAIN, (from, to) -> sizes(source, degree, label, from, to));
+            label.length, GRAIN, (from, to) -> sizes(holders, degree, label, from, to));
     // Sized at once: keys that come in another table's order would pile up in a growing one.
     Int2IntOpenHashMap sizes =
         new Int2IntOpenHashMap(parts.stream().mapToInt(Int2IntOpenHashMap::size).sum());
@@ -74,10 +74,10 @@ final class Blocks {
 
   /** The own vertices of each label. */
   private static Int2IntOpenHashMap sizes(
-      ShareSource source, byte[] degree, int[] label, int from, int to) {
+      Holders holders, byte[] degree, int[] label, int from, int to) {
     Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
     for (int id = from; id < to; id++) {
-      if (degree[id] > 0 && source.holder(id) == source.bank()) sizes.addTo(label[id], 1);
+      if (degree[id] > 0 && holders.isOwn(id)) sizes.addTo(label[id], 1);
     }
     return sizes;
   }

@@ -17,20 +17,19 @@ final class Degrees {
 
   /**
    * Gives by id zero for an account with no pair, and else one more than the quarter octaves of
-   * their number. Collective.
+   * their number.
    *
-   * @param counts by id, the payees of this rank's payers; this overwrites them
+   * @param counts by id, how many payees each has; this overwrites them
    */
   static void classify(Payments payments, int[] counts, byte[] classes) {
     int oneIn = Math.clamp(payments.pairs() / FEWEST_SAMPLED, 1, PAIRS_A_SAMPLED_ONE);
     payments.forSample(1.0 / oneIn, rows -> count(rows, oneIn, counts));
-    Combining.inPlace(payments.team(), counts, Integer::sum);
     Parallel.forRange(
         counts.length,
         GRAIN,
         (from, to) -> {
           for (int id = from; id < to; id++) {
-            classes[id] = payments.isLive(id) ? classOf(counts[id]) : 0;
+            classes[id] = counts[id] > 0 || payments.isPaid(id) ? classOf(counts[id]) : 0;
           }
         });
   }

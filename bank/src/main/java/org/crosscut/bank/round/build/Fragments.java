@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Parallel;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
@@ -15,7 +14,7 @@ import org.crosscut.graph.Graph;
  * Merges the labels that share one community, from a sample of the pairs.
  *
  * <p>After a few sweeps a large community has hundreds of labels, whose accounts pay each other far
- * more than chance would have it. The graph of those labels is small, so one rank groups them, by
+ * more than chance would have it. The graph of those labels is small, so one thread groups them, by
  * the local moves of Blondel, Guillaume, Lambiotte and Lefebvre (2008). A group must beat chance by
  * a margin, which bounds its size: a label that is spread over the whole bank attracts none.
  */
@@ -65,12 +64,12 @@ final class Fragments {
   }
 
   /**
-   * Renames each label after its group. The order of the sample does not matter. Collective.
+   * Renames each label after its group. The order of the sample does not matter.
    *
-   * @param sample the labels at both ends of this rank's sampled pairs
+   * @param sample the labels at both ends of the sampled pairs
    */
-  static void mergeInPlace(Team team, int[] sample, int[] label) {
-    int[] renamings = Collectives.broadcast(team, renamings(Collectives.gather(team, sample)));
+  static void mergeInPlace(int[] sample, int[] label) {
+    int[] renamings = renamings(sample);
     Int2IntOpenHashMap renamed = new Int2IntOpenHashMap(renamings.length);
     for (int i = 0; i < renamings.length; i += 2) {
       renamed.put(renamings[i], renamings[i + 1]);

@@ -2,14 +2,11 @@ package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
-import org.crosscut.bsp.Collectives;
 
 /**
  * Finds sets of a bank's accounts that mostly pay each other, by label propagation (Raghavan,
@@ -22,7 +19,7 @@ import org.crosscut.bsp.Collectives;
  *
  * <p>Without its hubs a large community would need many sweeps to agree, so its {@link Fragments}
  * are merged on the way. An account that pays nobody in the bank, and every ghost, at last joins
- * one of its payers. Nothing depends on how the accounts are numbered or dealt to ranks.
+ * one of its payers. Nothing depends on how the accounts are numbered.
  */
 final class Neighbourhoods {
   /** The label of an account that has none. Any other is larger, and wins a tie. */
@@ -37,12 +34,11 @@ final class Neighbourhoods {
   private static final int BUSIEST = 63;
 
   private static final int TAG_BITS = 24;
-  private static final int ABOVE_ALL_BLOCKS = 1 << 30;
 
   private static final int GRAIN = 1 << 16;
 
   private final Payments payments;
-  private final ShareSource source;
+  private final Holders holders;
   private final byte[] degree;
   private final int[] label;
 
@@ -52,17 +48,16 @@ final class Neighbourhoods {
   /** By id, whether it has voted or is a hub, and so need not join a payer. */
   private final boolean[] settled;
 
-  /** Either search leaves a label for each id in {@code label}, and overwrites the last array. */
+  /** The search leaves a label for each id in {@code label}, and overwrites the last array. */
   Neighbourhoods(Payments payments, byte[] degree, int[] label, int[] spareById) {
     this.highest = spareById;
     this.payments = payments;
-    this.source = payments.source();
+    this.holders = payments.holders();
     this.degree = degree;
     this.label = label;
     this.settled = new boolean[label.length];
   }
 
-  /** Begins anew. Collective. */
   void find() {
     byte hubs = Degrees.classOf(HUB_IN_MEAN_DEGREES * meanDegree());
     forIds((from, to) -> begin(from, to, hubs));
@@ -70,46 +65,22 @@ final class Neighbourhoods {
     for (int step = 0; step < STEPS_BEFORE_MERGING + Filing.THIRDS; step++) {
       if (step == STEPS_BEFORE_MERGING) {
         int[] sample = payments.ofSample(Fragments.sampledPart(payments.pairs()), this::ends);
-        Fragments.mergeInPlace(payments.team(), sample, label);
+        Fragments.mergeInPlace(sample, label);
       }
-      int[] moves = everywhere(payments.ofThird(step % Filing.THIRDS, this::vote));
+      int[] moves = payments.ofThird(step % Filing.THIRDS, this::vote);
       move(moves, id -> degree[id] <= hubs);
       if (step >= STEPS_BEFORE_MERGING) lastSweep.add(moves);
     }
     lastSweep.forEach(moves -> move(moves, id -> degree[id] > hubs));
-    forIds((from, to) -> Arrays.fill(highest, from, to, NONE));
-    join(body -> payments.forSample(1, body));
-  }
-
-  /**
-   * Goes on from {@linkplain Filing#blockOf kept blocks} as labels. Only the payers that they lack
-   * vote, once. Collective.
-   */
-  void resume() {
-    forIds((from, to) -> {
-      for (int id = from; id < to; id++) {
-        highest[id] = Math.max(NONE, -label[id]);
-        label[id] = Math.max(NONE, label[id]);
-      }
-    });
-    int[] moves = everywhere(payments.ofNewcomers(this::voteAsNew));
-    forIds((from, to) -> {
-      for (int id = from; id < to; id++) {
-        settled[id] = label[id] != NONE;
-        // As in a first round, one that gets no vote has a label of its own for its ghosts to join.
-        if (label[id] == NONE && isOwnVertex(id)) label[id] = ABOVE_ALL_BLOCKS | tag(id);
-      }
-    });
-    move(moves, _ -> true);
-    join(payments::forNewcomers);
+    join();
   }
 
   private boolean isOwnVertex(int id) {
-    return degree[id] > 0 && source.holder(id) == source.bank();
+    return degree[id] > 0 && holders.isOwn(id);
   }
 
   private int tag(int id) {
-    return Math.max(1, (int) (Hashing.mix(1, source.hash(id)) >>> (Long.SIZE - TAG_BITS)));
+    return Math.max(1, (int) (Hashing.mix(1, holders.hash(id)) >>> (Long.SIZE - TAG_BITS)));
   }
 
   /** Only accounts that have pairs count, as mirrors add others. Whole numbers add exactly. */
@@ -143,8 +114,6 @@ final class Neighbourhoods {
     rows.lookUpInPlace(label);
     IntArrayList ends = new IntArrayList();
     for (int row = 0; row < rows.rows; row++) {
-      // A rank that is run again must send the same bytes, whichever voter it reads.
-      Arrays.sort(rows.target, rows.start[row], rows.start[row + 1]);
       for (int pair = rows.start[row]; pair < rows.start[row + 1]; pair++) {
         if (rows.target[pair] != NONE) {
           ends.add(ofPayer[row]);
@@ -153,14 +122,6 @@ final class Neighbourhoods {
       }
     }
     return ends.toIntArray();
-  }
-
-  /** Ghosts have kept blocks too, but no say. */
-  private int[] voteAsNew(RowBatch rows) {
-    for (int pair = 0; pair < rows.pairs(); pair++) {
-      if (!isOwnVertex(rows.target[pair])) rows.target[pair] = rows.account[0];
-    }
-    return vote(rows);
   }
 
   /** Pairs of an id and its label, for those whose labels change or are settled by this. */
@@ -182,10 +143,6 @@ final class Neighbourhoods {
     return moves.toIntArray();
   }
 
-  private int[] everywhere(int[] moves) {
-    return Collectives.allGather(payments.team(), moves);
-  }
-
   private void move(int[] moves, IntPredicate movers) {
     Parallel.forRange(
         moves.length,
@@ -200,25 +157,16 @@ final class Neighbourhoods {
         });
   }
 
-  /**
-   * Each unsettled account takes the highest label among its payers.
-   *
-   * @param others shows the rows that {@code highest} does not yet allow for
-   */
-  private void join(Consumer<Consumer<RowBatch>> others) {
+  /** Each unsettled account takes the highest label among its payers. */
+  private void join() {
     forIds((from, to) -> {
-      for (int id = from; id < to; id++) highest[id] |= settled[id] ? Integer.MAX_VALUE : 0;
+      for (int id = from; id < to; id++) highest[id] = settled[id] ? Integer.MAX_VALUE : NONE;
     });
-    Pool<Raiser> raisers = new Pool<>(() -> new Raiser(highest, 0));
-    others.accept(rows -> raisers.use(raiser -> raiser.raise(rows, rows.ofAccounts(label))));
-    // Zeros cost little between ranks.
-    forIds((from, to) -> {
-      for (int id = from; id < to; id++) highest[id] = settled[id] ? NONE : highest[id];
-    });
-    Combining.inPlace(payments.team(), highest, Math::max);
+    Pool<Raiser> raisers = new Pool<>(() -> new Raiser(highest));
+    payments.forSample(1, rows -> raisers.use(each -> each.raise(rows, rows.ofAccounts(label))));
     forIds((from, to) -> {
       for (int id = from; id < to; id++) {
-        label[id] = highest[id] == NONE ? label[id] : highest[id];
+        label[id] = settled[id] || highest[id] == NONE ? label[id] : highest[id];
       }
     });
   }

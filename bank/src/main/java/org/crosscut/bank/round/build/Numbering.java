@@ -1,95 +1,191 @@
 package org.crosscut.bank.round.build;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.pairs.Tiles;
 
 /**
- * The vertices of a share: own accounts block by block, and then ghosts by their payers' blocks.
- * Inside each such <em>run</em> they keep the {@linkplain ShareSource#sort order} of the round's
- * hashes, so no account's place says where it stood in another round.
+ * Gives out the vertices: own accounts block by block, and then ghosts by their payers' blocks.
+ * Inside each such <em>run</em> they stand in the order of their hashes, so no account's place says
+ * how old it is.
  */
 final class Numbering {
-  private static final int DEGREE_BITS = 7;
-  static final int MOST_BLOCKS = 1 << Integer.SIZE - 2 - DEGREE_BITS;
+  static final int MOST_BLOCKS = 1 << 23;
   private static final int LEAST_GRAIN = 1 << 16;
 
+  /** A run is sorted in bins, which are equal ranges of the hash. */
+  private static final int ACCOUNTS_A_BIN = 1 << 12;
+
+  /** Districts end between blocks, unless one would then have more than this part of the work. */
+  private static final double MOST_IN_A_DISTRICT = 0.65;
+
+  private final Holders holders;
   private final int blocks;
+  private final boolean hasSpares;
   private final int[] runStarts;
+
+  /** By run. */
+  private final int[] firstBin;
+
   private final byte[] degree;
   private final byte[] ghostBank;
 
   /** Replaces each id's block by its vertex, or by -1 if it has no pair. */
-  Numbering(ShareSource source, byte[] degreeOfId, int[] byId, int blocks) {
+  Numbering(Holders holders, byte[] degreeOfId, int[] byId, int blocks, boolean hasSpares) {
+    this.holders = holders;
     this.blocks = blocks;
-    Parallel.forRange(
-        byId.length, LEAST_GRAIN, (from, to) -> toTags(source, degreeOfId, byId, from, to));
-    ShareSource.Order order = source.sort(byId);
-    int size = order.ids().length;
-    int grain = Math.max(LEAST_GRAIN, 8 * blocks);
-    int[][] next =
-        Parallel.mapRanges(size, grain, (from, to) -> count(order.tags(), from, to))
-            .toArray(int[][]::new);
-    this.runStarts = new int[2 * blocks + 1];
-    for (int run = 0; run < 2 * blocks; run++) {
-      runStarts[run + 1] = Counts.toStartsInPlace(next, run + 1, runStarts[run]);
-    }
-    this.degree = new byte[runStarts[2 * blocks]];
-    this.ghostBank = new byte[degree.length - own()];
-    Parallel.forRange(size, grain, (from, to) -> place(order, from, to, next[from / grain], byId));
-  }
-
-  /** A tag is a run above a degree. Sorting it along spares two misses of the cache. */
-  private void toTags(ShareSource source, byte[] degreeOfId, int[] block, int from, int to) {
-    for (int id = from, bank = source.bank(); id < to; id++) {
-      int run = block[id] + (-(source.holder(id) ^ bank) >> 31 & blocks);
-      block[id] = run << DEGREE_BITS | degreeOfId[id] | degreeOfId[id] - 1 >> 31;
-    }
-  }
-
-  /** By one more than the run. */
-  private int[] count(int[] tags, int from, int to) {
+    this.hasSpares = hasSpares;
+    int grain = Math.max(LEAST_GRAIN, 16 * (blocks + byId.length / ACCOUNTS_A_BIN));
     int[] sizes = new int[2 * blocks + 1];
-    for (int i = from; i < to; i++) {
-      sizes[(tags[i] >> DEGREE_BITS) + 1]++;
+    for (int[] some :
+        Parallel.mapRanges(byId.length, grain, (from, to) -> toRuns(degreeOfId, byId, from, to))) {
+      Arrays.setAll(sizes, run -> sizes[run] + some[run]);
+    }
+    this.runStarts = IntStream.range(0, sizes.length).map(r -> length(r, sizes[r])).toArray();
+    this.degree = new byte[Counts.toStartsInPlace(runStarts)];
+    this.ghostBank = new byte[degree.length - runStarts[blocks]];
+    this.firstBin = Arrays.stream(sizes).map(size -> Math.ceilDiv(size, ACCOUNTS_A_BIN)).toArray();
+    int[] binStarts = new int[Counts.toStartsInPlace(firstBin) + 1];
+    int[][] next =
+        Parallel.mapRanges(byId.length, grain, (from, to) -> countBins(byId, from, to))
+            .toArray(int[][]::new);
+    int[] runOfBin = new int[binStarts.length - 1];
+    for (int bin = 0, run = 0; bin < runOfBin.length; bin++) {
+      binStarts[bin + 1] = Counts.toStartsInPlace(next, bin, binStarts[bin]);
+      while (firstBin[run + 1] <= bin) run++;
+      runOfBin[bin] = run;
+    }
+    long[] keys = new long[binStarts[runOfBin.length]];
+    Parallel.forRange(
+        byId.length, grain, (from, to) -> deal(byId, from, to, next[from / grain], keys));
+    Parallel.forEach(
+        runOfBin.length,
+        bin -> {
+          int run = runOfBin[bin];
+          sort(keys, binStarts[bin], binStarts[bin + 1]);
+          for (int at = binStarts[bin]; at < binStarts[bin + 1]; at++) {
+            int id = (int) keys[at];
+            int vertex = vertex(run, at - binStarts[firstBin[run]]);
+            byId[id] = vertex;
+            degree[vertex] = degreeOfId[id];
+            if (run >= blocks) ghostBank[vertex - runStarts[blocks]] = (byte) holders.holder(id);
+          }
+        });
+  }
+
+  /** Returns the runs' sizes. */
+  private int[] toRuns(byte[] degreeOfId, int[] block, int from, int to) {
+    int[] sizes = new int[2 * blocks + 1];
+    for (int id = from; id < to; id++) {
+      block[id] = degreeOfId[id] == 0 ? -1 : block[id] + (holders.isOwn(id) ? 0 : blocks);
+      if (block[id] >= 0) sizes[block[id]]++;
     }
     return sizes;
   }
 
-  private void place(ShareSource.Order order, int from, int to, int[] next, int[] vertexOfId) {
-    int own = own();
-    int[] ids = order.ids();
-    int[] tags = order.tags();
-    for (int i = from, bank = 0; i < to; bank++) {
-      for (int end = Math.min(to, order.bankStarts()[bank + 1]); i < end; i++) {
-        if (tags[i] < 0) continue;
-        int vertex = next[(tags[i] >> DEGREE_BITS) + 1]++;
-        vertexOfId[ids[i]] = vertex;
-        degree[vertex] = (byte) (tags[i] & (1 << DEGREE_BITS) - 1);
-        if (vertex >= own) ghostBank[vertex - own] = (byte) bank;
-      }
+  private int length(int run, int accounts) {
+    boolean spares = hasSpares && run < blocks;
+    return accounts + (spares ? Math.ceilDiv(accounts, Plan.ACCOUNTS_A_SPARE) : 0);
+  }
+
+  private int vertex(int run, int place) {
+    return runStarts[run] + place + (hasSpares && run < blocks ? place / Plan.ACCOUNTS_A_SPARE : 0);
+  }
+
+  /** An id's bin, above 32 bits of how far along that it lies. */
+  private long spot(int run, int id) {
+    long bins = firstBin[run + 1] - firstBin[run];
+    return ((long) firstBin[run] << Integer.SIZE)
+        + Math.unsignedMultiplyHigh(holders.hash(id), bins << Integer.SIZE);
+  }
+
+  private int[] countBins(int[] run, int from, int to) {
+    int[] sizes = new int[firstBin[2 * blocks]];
+    for (int id = from; id < to; id++) {
+      if (run[id] >= 0) sizes[(int) (spot(run[id], id) >>> Integer.SIZE)]++;
+    }
+    return sizes;
+  }
+
+  private void deal(int[] run, int from, int to, int[] next, long[] keys) {
+    for (int id = from; id < to; id++) {
+      if (run[id] < 0) continue;
+      long spot = spot(run[id], id);
+      keys[next[(int) (spot >>> Integer.SIZE)]++] = spot << Integer.SIZE ^ Long.MIN_VALUE | id;
     }
   }
 
-  int own() {
-    return runStarts[blocks];
-  }
-
-  /** Each block's first own vertex, and then their number. */
-  int[] blockStarts() {
-    return Arrays.copyOf(runStarts, blocks + 1);
+  /** The whole hash breaks ties, and not the id. */
+  private void sort(long[] keys, int from, int to) {
+    Arrays.sort(keys, from, to);
+    for (int first = from, end = from; first < to; first = end) {
+      while (end < to && (keys[end] ^ keys[first]) >>> Integer.SIZE == 0) end++;
+      if (end - first > 1) {
+        LongArrays.quickSort(
+            keys,
+            first,
+            end,
+            (a, b) -> Long.compareUnsigned(holders.hash((int) a), holders.hash((int) b)));
+      }
+    }
   }
 
   byte[] ghostBank() {
     return ghostBank;
   }
 
-  Tiles tiles(Team team) {
-    BitSet starts = new BitSet();
-    Arrays.stream(runStarts).forEach(starts::set);
-    return Tiles.cut(team, own(), degree.length, v -> Degrees.of(degree[v]), starts::get);
+  private int load(int vertex) {
+    return degree[vertex] == 0 ? 0 : Degrees.of(degree[vertex]);
+  }
+
+  Plan plan(int districts) {
+    int own = runStarts[blocks];
+    BitSet isStart = new BitSet();
+    Arrays.stream(runStarts).forEach(isStart::set);
+    Tiles tiles = Tiles.cut(Team.SOLO, own, degree.length, this::load, isStart::get);
+    int[] borders = districts > 1 && own > 1 ? borders() : new int[] {own, degree.length};
+    int[] starts =
+        IntStream.concat(
+                IntStream.range(0, tiles.count()).map(tiles::from),
+                IntStream.of(borders[0], borders[1], degree.length))
+            .sorted()
+            .distinct()
+            .toArray();
+    byte[] district = new byte[starts.length - 1];
+    for (int tile = 0; tile < district.length; tile++) {
+      district[tile] = (byte) (starts[tile] < borders[starts[tile] < own ? 0 : 1] ? 0 : 1);
+    }
+    return new Plan(hasSpares, Arrays.copyOf(runStarts, blocks + 1), starts, district);
+  }
+
+  /** The second district's first own vertex and first ghost, which halve the ends of pairs. */
+  private int[] borders() {
+    long[] before = new long[blocks + 1];
+    Parallel.forEach(
+        blocks, block -> before[block + 1] = loadOfRun(block) + loadOfRun(blocks + block));
+    for (int block = 0; block < blocks; block++) before[block + 1] += before[block];
+    double half = before[blocks] / 2.0;
+    int middle = 0;
+    while (before[middle + 1] <= half) middle++;
+    double part = (half - before[middle]) / (before[middle + 1] - before[middle]);
+    double offHalf = Math.min(half - before[middle], before[middle + 1] - half);
+    if (half + offHalf <= MOST_IN_A_DISTRICT * before[blocks]) part = Math.rint(part);
+    int own = Math.clamp(within(middle, part), 1, runStarts[blocks] - 1);
+    return new int[] {own, within(blocks + middle, part)};
+  }
+
+  private long loadOfRun(int run) {
+    long sum = 0;
+    for (int v = runStarts[run]; v < runStarts[run + 1]; v++) sum += load(v);
+    return sum;
+  }
+
+  private int within(int run, double part) {
+    return runStarts[run] + (int) (part * (runStarts[run + 1] - runStarts[run]));
   }
 }

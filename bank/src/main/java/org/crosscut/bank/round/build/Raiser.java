@@ -16,15 +16,13 @@ final class Raiser {
   private static final int STRETCH = 1 << 10;
 
   private final int[] table;
-  private final int flag;
   private final int[] found = new int[STRETCH];
   private final int[] wanted = new int[STRETCH];
   private final int[] due = new int[STRETCH];
 
-  /** Every payee's number gets the flag as well. No number is negative. */
-  Raiser(int[] table, int flag) {
+  /** No number is negative. */
+  Raiser(int[] table) {
     this.table = table;
-    this.flag = flag;
   }
 
   void raise(RowBatch rows, int[] byRow) {
@@ -37,7 +35,7 @@ final class Raiser {
         if (first + end == rows.start[row + 1]) row++;
       }
       read(rows.target, first, size, table, found);
-      for (int i = 0, count = choose(size, flag, found, wanted, due); i < count; i++) {
+      for (int i = 0, count = choose(size, found, wanted, due); i < count; i++) {
         raise(rows.target[first + due[i]], found[due[i]], wanted[due[i]]);
       }
     }
@@ -48,9 +46,8 @@ final class Raiser {
     for (int i = 0; i < size; i++) into[i] = table[ids[first + i]];
   }
 
-  private static int choose(int size, int flag, int[] found, int[] wanted, int[] due) {
+  private static int choose(int size, int[] found, int[] wanted, int[] due) {
     Hoist.arrays(found, wanted, due);
-    for (int i = 0; i < size; i++) wanted[i] = Math.max(found[i] | flag, wanted[i] | flag);
     int count = 0;
     for (int i = 0; i < size; i++) {
       due[count] = i;

@@ -2,9 +2,11 @@ package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
- * What the end of a round needs to know of a rank's shards, and the share has lost: its weights are
+ * What the end of a round needs to know of the ledger, and the share has lost: its weights are
  * rounded, and it has no pair that cancels.
  */
 public final class Residue {
@@ -14,7 +16,7 @@ public final class Residue {
 
   private final short[] checksums = new short[BUCKETS];
   private final Int2LongOpenHashMap cancelled = new Int2LongOpenHashMap();
-  private boolean paysStrangers;
+  private long strangers;
 
   /** A number that lasts from round to round, and whose low bits are the account's bucket. */
   public static int keyOf(int id) {
@@ -34,42 +36,80 @@ public final class Residue {
   /**
    * A pair's part of the checksums: its payee's in the top 16 bits, and its payer's in the next.
    */
-  static long hashOf(int payer, int payee, float weight) {
+  private static long hashOf(int payer, int payee, float weight) {
     long hash = ((long) payee << Integer.SIZE | payer) * ODD;
     return (hash ^ hash >>> Integer.SIZE ^ Float.floatToRawIntBits(weight)) * ODD;
   }
 
-  /** Each has a part in its top bits, and a bucket in its low half. The cache's misses overlap. */
-  void addChecksums(int size, long[] parts) {
-    short[] sums = checksums;
-    Hoist.arrays(parts, sums);
-    for (int i = 0; i < size; i++)
-      sums[(int) parts[i]] += (short) (parts[i] >>> Long.SIZE - Short.SIZE);
+  void addPairs(int size, int[] payer, int[] payee, float[] weight) {
+    Hoist.arrays(payer, payee, weight, checksums);
+    for (int i = 0; i < size; i++) addPair(payer[i], payee[i], weight[i], 1);
   }
 
-  void addChecksum(int id, int part) {
-    checksums[keyOf(id) & BUCKETS - 1] += (short) part;
+  /**
+   * Adds a directed pair, or takes it out again if {@code times} is -1.
+   *
+   * @param weight zero if its sum is not positive
+   */
+  public void add(int payer, int payee, float weight, long count, int times) {
+    if (weight > 0) addPair(payer, payee, weight, times);
+    else addCancelled(payee, times * count);
+  }
+
+  private void addPair(int payer, int payee, float weight, int times) {
+    long hash = hashOf(payer, payee, weight);
+    checksums[keyOf(payee) & BUCKETS - 1] += (short) (times * (int) (hash >>> 48));
+    checksums[keyOf(payer) & BUCKETS - 1] += (short) (times * (int) (hash >>> 32));
   }
 
   /** Whether any pair pays a bank that has left, and so is not in the share. */
   public boolean paysStrangers() {
-    return paysStrangers;
+    return strangers > 0;
   }
 
-  void addStranger(int payer, int payee, float weight) {
-    paysStrangers = true;
-    addChecksum(payer, (int) (hashOf(payer, payee, weight) >>> Integer.SIZE));
+  /** How many do. */
+  long strangers() {
+    return strangers;
   }
 
-  void addCancelled(int payee, long count) {
-    cancelled.addTo(payee, count);
+  public void addStranger(int payer, int payee, float weight) {
+    strangers++;
+    checksums[keyOf(payer) & BUCKETS - 1] += (short) (hashOf(payer, payee, weight) >>> 32);
   }
 
-  void add(Residue other) {
+  public void addCancelled(int payee, long count) {
+    if (count != 0) cancelled.addTo(payee, count);
+  }
+
+  public void write(ByteWriter out) {
+    for (int bucket = 0; bucket < BUCKETS; bucket += 2) {
+      out.writeInt(checksums[bucket] << Short.SIZE | (char) checksums[bucket + 1]);
+    }
+    out.writeVarLong(strangers).writeVarInt(cancelled.size());
+    cancelled.forEach((payee, count) -> out.writeVarInt(payee).writeSignedVarLong(count));
+  }
+
+  public static Residue read(ByteReader in) {
+    Residue residue = new Residue();
+    for (int bucket = 0; bucket < BUCKETS; bucket += 2) {
+      int two = in.readInt();
+      residue.checksums[bucket] = (short) (two >>> Short.SIZE);
+      residue.checksums[bucket + 1] = (short) two;
+    }
+    residue.strangers = in.readVarLong();
+    int count = in.readVarInt();
+    // Keys that come in another table's order would pile up in a growing one.
+    residue.cancelled.ensureCapacity(count);
+    for (int i = 0; i < count; i++) residue.addCancelled(in.readVarInt(), in.readSignedVarLong());
+    return residue;
+  }
+
+  public void add(Residue other) {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       checksums[bucket] += other.checksums[bucket];
     }
-    paysStrangers |= other.paysStrangers;
+    strangers += other.strangers;
+    cancelled.ensureCapacity(cancelled.size() + other.cancelled.size());
     other.cancelled.forEach(this::addCancelled);
   }
 }

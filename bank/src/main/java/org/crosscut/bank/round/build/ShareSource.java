@@ -1,19 +1,32 @@
 package org.crosscut.bank.round.build;
 
+import java.util.List;
+import org.crosscut.base.Weighting;
+import org.crosscut.ledger.NamePage;
 import org.crosscut.ledger.ShardReader;
 
 /**
- * What a share is built from, the same at every rank. Accounts go by their ids in the ledger.
+ * What a share is built from, the same at every range. Accounts go by their ids in the ledger.
  * Mirrors shift those, so no result may depend on them.
  */
 public interface ShareSource {
-  /**
-   * Some ids, each with a number of the caller's.
-   *
-   * @param bankStarts where each bank's begin, and then their number
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Order(int[] ids, int[] tags, int[] bankStarts) {}
+  /** The holder of an account whose bank takes no part. */
+  int STRANGER = -1;
+
+  /** The holder of an id that has no account. */
+  int NOBODY = -2;
+
+  /** The accounts of one {@link NamePage}, for one thread. */
+  interface Names {
+    /** The place of an account's bank, or a negative number. */
+    int holder(int id);
+
+    /** Secret random bits that follow from the account's name. */
+    long hash(int id);
+  }
+
+  /** The permanent numbers of the banks that take part, by place. */
+  List<Integer> members();
 
   /** The place of the bank whose share it is. */
   int bank();
@@ -21,24 +34,14 @@ public interface ShareSource {
   /** All ids are below this. */
   int accounts();
 
-  /** To be called before any of the following, which may have needed that time. */
-  default void awaitNames() {}
+  /** As {@link org.crosscut.ledger.Accounts#numbering}. */
+  long numbering();
 
-  /** The place of an account's bank, or -1 if that takes no part in the round. */
-  int holder(int id);
+  /** What a pair's transfers add up to. */
+  Weighting weights();
 
-  /** Of the account's name, under its bank's key for this round. */
-  long hash(int id);
+  Names names(int page);
 
-  /** Whether any account is at a bank that takes no part. */
-  boolean hasStrangers();
-
-  /**
-   * The bank's own ids, and those at the round's other banks whose tags are not negative, in order
-   * of holder and then of hash. It is the last call.
-   */
-  Order sort(int[] tagOfId);
-
-  /** Shows a shard's pairs. Several threads call it, once for each shard. */
+  /** Shows a shard's pairs. Several threads call it. */
   void read(int shard, ShardReader.PairVisitor visitor);
 }

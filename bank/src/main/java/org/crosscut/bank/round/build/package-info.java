@@ -1,17 +1,18 @@
 /**
- * Builds a bank's share from its cut. {@link org.crosscut.bank.round.build.BuiltShare} makes the
- * {@link org.crosscut.bank.round.build.Share}.
+ * Builds a bank's {@link org.crosscut.bank.round.build.Share} from a {@code ShareSource}. {@link
+ * org.crosscut.bank.round.build.Shares} chooses the way.
  *
- * <ol>
- *   <li>The ranks sum the shards of a {@code ShareSource} into {@code Payments} by {@code Filing},
- *       and note their {@code Residue}.
- *   <li>They estimate {@code Degrees}, find {@code Neighbourhoods} by {@code Ballots} and by
- *       merging {@code Fragments}, and name the large ones {@code Blocks}. Later rounds start from
- *       those, as {@code KeptBlocks}.
- *   <li>Each makes the same {@code Numbering}, and the payments drain into the share's file.
- * </ol>
+ * <ul>
+ *   <li>A {@code Founding} needs nothing but the cut. It sums the shards into {@code Payments} by
+ *       {@code Filing}, estimates {@code Degrees}, finds {@code Neighbourhoods} by {@code Ballots}
+ *       and by merging {@code Fragments}, and names the large ones {@code Blocks}. Their {@code
+ *       Numbering} gives a {@code Plan} of tiles and districts.
+ *   <li>A {@link org.crosscut.bank.round.build.Layout} keeps that for later cuts, which open it as
+ *       {@code Places} and add their {@code Newcomers}. The pairs then come from a {@code Reading}
+ *       of the ledger, or from {@link org.crosscut.bank.standing}.
+ * </ul>
  *
- * <p>A {@code RowFile} holds {@code RowBatch}es. A {@code Raiser} gives payees their payers'
- * labels. {@code ShareMemory} estimates a whole round's heap.
+ * <p>Every way notes the {@code Residue}. A {@code RowFile} holds {@code RowBatch}es, a {@code
+ * Raiser} gives payees their payers' labels, and {@code ShareMemory} estimates a round's heap.
  */
 package org.crosscut.bank.round.build;

@@ -14,7 +14,7 @@ import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.build.BuiltShare;
+import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
@@ -34,7 +34,7 @@ import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
-public record Closing(BuiltShare built, Post post, Voters voters, Progress progress, Brief brief) {
+public record Closing(Share share, Post post, Voters voters, Progress progress, Brief brief) {
   /** What the table's index has of the last passes. The rings are right at rank 0 only. */
   private record Kept(LabelIndex.Rings rings, List<LabelTable.Rounding> roundings) {}
 
@@ -49,12 +49,12 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
     post.map().takeIdsBack();
     try (TableDraft table =
         new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
-      NonMembers nonMembers = new NonMembers(post, voters, built.residue());
+      NonMembers nonMembers = new NonMembers(post, voters, share.residue());
       post.tellHub(
           Watchlist.NON_MEMBERS_TOPIC, () -> Watchlist.encodeHasNonMembers(nonMembers.hasAny()));
       byte[] checksums = earlier == null ? new byte[0] : earlier.checksums();
       Activity activity =
-          new Activity(post, table.lastingKeys(), built.residue(), nonMembers, checksums);
+          new Activity(post, table.lastingKeys(), share.residue(), nonMembers, checksums);
       tellEarlier(earlier, table, activity.isQuiet());
       List<String> audit = post.spec().audit() ? storePseudonyms() : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
@@ -107,14 +107,13 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
             after(
                 listed,
                 "members' payments",
-                list -> new RingEvidence(post, voters, list.seats(), built.residue()));
+                list -> new RingEvidence(post, voters, list.seats(), share.residue()));
         Aside<byte[]> names =
             after(
                 listed,
                 "members' names",
                 list -> table.namesOf(candidateOfRow(list).keySet().toIntArray()))) {
-      Refining.Refined labels =
-          Refining.run(built.share().pairs(), hub, nonMembers::screen, progress);
+      Refining.Refined labels = Refining.run(share.pairs(), hub, nonMembers::screen, progress);
       progress.stage("sums");
       if (activity.isQuiet()) {
         Watchlist probe = hub.receiveWatchlist(Watchlist.PROBE_TOPIC);
@@ -124,8 +123,7 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
       hub.receiveChanges(labels.byVertex());
       Watchlist list = listed.await();
       ShareSums sums =
-          new ShareSums(
-              built.share().pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
+          new ShareSums(share.pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
       try (Aside<RingEvidence> evidence =
           after(begun, "payers' payments", some -> some.withPayers(sums.payersOfWatchedGhosts()))) {
         double[] fields = new double[TallySums.FIELDS * list.tallies()];

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Hashing;
@@ -41,8 +40,8 @@ final class NonMembers {
   NonMembers(Post post, Voters voters, Residue residue) {
     this.post = post;
     this.voters = voters;
-    this.paysStrangers = residue.paysStrangers();
-    int[] shards = BuiltShare.shardsOf(post.team());
+    this.paysStrangers = Collectives.sum(post.team(), residue.paysStrangers() ? 1L : 0L) > 0;
+    int[] shards = Search.shardsOf(post.team());
     boolean here =
         Parallel.map(shards.length, i -> read(shards[i])).contains(true) || paysStrangers;
     this.hasAny = Collectives.sum(post.team(), here ? 1L : 0L) > 0;

@@ -6,15 +6,20 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.Shards.Wanted;
 import org.crosscut.ledger.Snapshot;
 
-/** Looks a few own accounts up in the ledger. Each rank takes those in the shards that it read. */
+/** Looks a few own accounts up in the ledger. Each rank takes those in its own shards. */
 final class Search {
   private Search() {}
+
+  static int[] shardsOf(Team team) {
+    Partition readers = Partition.even(Snapshot.SHARDS, team.size());
+    return IntStream.range(readers.first(team.rank()), readers.first(team.rank() + 1)).toArray();
+  }
 
   /** What is found in each shard that has any of the ids, in order. Those below 0 are ignored. */
   static <T> List<T> byShard(Team team, IntStream ids, BiFunction<Integer, Wanted, List<T>> find) {
@@ -23,8 +28,7 @@ final class Search {
         .sorted()
         .distinct()
         .forEach(id -> ofShard.get(id % Snapshot.SHARDS).add(id));
-    int[] shards =
-        Arrays.stream(BuiltShare.shardsOf(team)).filter(s -> !ofShard.get(s).isEmpty()).toArray();
+    int[] shards = Arrays.stream(shardsOf(team)).filter(s -> !ofShard.get(s).isEmpty()).toArray();
     return Parallel.mapWithWaits(
             shards.length,
             i -> find.apply(shards[i], Wanted.among(ofShard.get(shards[i]).toIntArray())))

@@ -12,7 +12,6 @@ import org.crosscut.bank.align.KeyedHash;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.align.Roll;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
@@ -100,13 +99,16 @@ public final class Directory {
     return hasStrangers;
   }
 
-  /** As {@link ShareSource#sort}. The hashes are then no longer to be had by id. */
-  public ShareSource.Order sort(int[] tagOfId) {
+  /**
+   * The own ids, and others' whose tags are not negative, by holder and then by hash. The hashes
+   * are then no longer to be had by id.
+   */
+  public int[] sort(int[] tagOfId) {
     Rolls rolls = new Rolls(bank, greetings.size(), holder, hash, check, tagOfId);
     hash = new long[0];
     check = new int[0];
     sorted = rolls;
-    return rolls.order();
+    return rolls.ids();
   }
 
   /**

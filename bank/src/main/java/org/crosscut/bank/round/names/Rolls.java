@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.crosscut.bank.align.Roll;
-import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.base.Counts;
 import org.crosscut.base.HashOrder;
 import org.crosscut.base.Indices;
@@ -130,8 +129,8 @@ final class Rolls {
     for (int i = 0; i < order.length; i++) values[from + i] = before[order[i]];
   }
 
-  ShareSource.Order order() {
-    return new ShareSource.Order(ids, tags, first);
+  int[] ids() {
+    return ids;
   }
 
   List<Roll> byBank() {

@@ -1,43 +1,30 @@
 package org.crosscut.bank.round.build;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosscut.base.Counts;
 import org.crosscut.base.Progress;
+import org.crosscut.base.Weighting;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.ledger.ShardReader;
+import org.jspecify.annotations.Nullable;
 
 /** The cut of bank 0, as a test has made it up. */
-interface GivenSource extends ShareSource {
+interface GivenSource extends ShareSource, ShareSource.Names {
   record Pair(int low, int high) {}
 
   /** What a whole team has built. */
-  final class Result implements BuiltShare.Listener {
-    final List<byte[]> files = new ArrayList<>();
+  final class Result {
     final Map<Pair, Float> pairs = new HashMap<>();
     int[] vertexOfId = {};
     int[] blockStarts = {};
     byte[] ghostBank = {};
-
-    @Override
-    public void foundBlocks(List<byte[]> found) {
-      files.addAll(found);
-    }
-
-    @Override
-    public void numbered(int[] vertices, int[] starts, ShareMemory memory) {
-      vertexOfId = vertices;
-      blockStarts = starts;
-    }
 
     int own() {
       return blockStarts[blockStarts.length - 1];
@@ -56,17 +43,23 @@ interface GivenSource extends ShareSource {
   }
 
   @Override
-  default boolean hasStrangers() {
-    return IntStream.range(0, accounts()).anyMatch(id -> holder(id) < 0);
+  default List<Integer> members() {
+    return IntStream.range(0, SyntheticBank.BANKS).boxed().toList();
   }
 
   @Override
-  default Order sort(int[] tagOfId) {
-    int[] ids = IntStream.of(order()).filter(id -> holder(id) == 0 || tagOfId[id] >= 0).toArray();
-    int[] starts = new int[SyntheticBank.BANKS + 1];
-    for (int id : ids) starts[holder(id)]++;
-    Counts.toStartsInPlace(starts);
-    return new Order(ids, Tables.select(tagOfId, ids), starts);
+  default long numbering() {
+    return 0;
+  }
+
+  @Override
+  default Weighting weights() {
+    return Weighting.AMOUNT;
+  }
+
+  @Override
+  default Names names(int page) {
+    return this;
   }
 
   /** The ids that have a holder, in order of that and then of their hashes. */
@@ -74,7 +67,8 @@ interface GivenSource extends ShareSource {
     return IntStream.range(0, accounts())
         .filter(id -> holder(id) >= 0)
         .boxed()
-        .sorted(Comparator.comparingInt(this::holder).thenComparingLong(this::hash))
+        .sorted(
+            Comparator.comparingInt(this::holder).thenComparing(this::hash, Long::compareUnsigned))
         .mapToInt(id -> id)
         .toArray();
   }
@@ -84,23 +78,20 @@ interface GivenSource extends ShareSource {
     visitor.paid(shard(shard).trimmed());
   }
 
-  /** {@code earlier} are the files of an earlier result. */
-  default Result build(int ranks, long round, List<byte[]> earlier) {
-    List<String> names = IntStream.range(0, earlier.size()).mapToObj(Integer::toString).toList();
-    KeptBlocks kept = new KeptBlocks(round, names, name -> earlier.get(Integer.parseInt(name)));
-    List<Result> parts = LocalTeams.run(ranks, team -> part(team, kept));
-    for (Result other : parts.subList(1, ranks)) {
-      parts.getFirst().files.addAll(other.files);
-      parts.getFirst().pairs.putAll(other.pairs);
-    }
+  default Result build(int ranks, @Nullable Layout layout) {
+    List<Result> parts = LocalTeams.run(ranks, team -> part(team, layout));
+    parts.subList(1, ranks).forEach(other -> parts.getFirst().pairs.putAll(other.pairs));
     return parts.getFirst();
   }
 
-  private Result part(Team team, KeptBlocks kept) {
+  private Result part(Team team, @Nullable Layout layout) {
     Result part = new Result();
-    try (BuiltShare built = BuiltShare.of(team, this, kept, part, Progress.NONE)) {
-      part.ghostBank = built.share().ghostBank();
-      for (EdgeList edges : Graphs.edgesOf(built.share().pairs())) {
+    try (Share share =
+        Shares.build(team, this, layout, null, Shares.Listener.NONE, Progress.NONE)) {
+      part.vertexOfId = share.vertexOfId();
+      part.blockStarts = share.pieceStarts();
+      part.ghostBank = share.ghostBank();
+      for (EdgeList edges : Graphs.edgesOf(share.pairs())) {
         for (int i = 0; i < edges.size(); i++) {
           part.pairs.put(new Pair(edges.from()[i], edges.to()[i]), edges.weight()[i]);
         }

@@ -2,9 +2,10 @@ package org.crosscut.bank.round.build;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.SyntheticBank.Shape;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Team;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,8 +14,12 @@ class NeighbourhoodsTest {
   @CsvSource({"1.8, 0, 0", "1.8, 1, 60000", "100, 4, 5000", "100, 100, 1000"})
   void blocksAreTheCommunitiesWhateverTheProcessorsDo(double tail, int processors, int payers) {
     SyntheticBank bank = new SyntheticBank(new Shape(60_000, 8, tail, processors, payers), 1, 1);
-    GivenSource.Result share = bank.build(1, 1, List.of());
-    int[] starts = share.blockStarts;
+    GivenSource.Result share = bank.build(1, null);
+    // A piece is only a block's part of one tile.
+    Founding founding = new Founding(bank, false);
+    founding.build(Team.SOLO, Shares.Listener.NONE, Progress.NONE).close();
+    int[] starts = founding.plan().blockStarts();
+    share.blockStarts = starts;
     int largest =
         IntStream.range(1, starts.length).map(b -> starts[b] - starts[b - 1]).max().orElse(0);
     assertTrue(largest < 1.05 * bank.largestCommunity(), largest + " accounts are in one block");

@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.crosscut.bank.round.build.SyntheticBank.Shape;
 import org.crosscut.base.Progress;
@@ -26,20 +26,27 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What it costs a team to build and thin a share with processors. All figures are counts. */
+/** What it costs two ranges to build and thin a share with processors. All figures are counts. */
 class ShareCostTest {
-  private static final int RANKS = 8;
+  private static final int RANKS = 2;
+
+  /** The limits are in bytes for so many pairs. */
+  private static final int PAIRS = 8;
+
   private static final Shape SHAPE = new Shape(300_000, 36, 1.8, 4, 10_000);
 
   /** For the classes of the JVM and of the product, and the smallest young generation. */
   private static final long EMPTY_HEAP_BYTES = 6 << 20;
 
+  private static final String DIVIDED = "crosscut.dividedPairs";
+
+  @TempDir private static Path folder;
   private static List<Cost> costs;
 
   private record Cost(Tape tape, ShareMemory size, long fileBytes, long buildBytes, int repairs) {}
 
   @BeforeAll
-  static void runTeam() {
+  static void runTeam() throws IOException {
     SyntheticBank bank = new SyntheticBank(SHAPE, 1, 1);
     byte[] holders = new byte[bank.accounts()];
     long[] hashes = new long[holders.length];
@@ -47,8 +54,20 @@ class ShareCostTest {
       holders[id] = (byte) bank.holder(id);
       hashes[id] = bank.hash(id);
     }
-    List<byte[]> accounts = List.of(holders, Packed.of(hashes), Packed.of(bank.order()));
-    costs = LocalTeams.run(RANKS, team -> record(new Tape.Recorder(team), bank, accounts));
+    Files.write(folder.resolve("holders"), holders);
+    Files.write(folder.resolve("hashes"), Packed.of(hashes));
+    for (int number = 0; number < Snapshot.SHARDS; number++) {
+      EdgeList shard = bank.shard(number);
+      Files.write(folder.resolve("from" + number), Packed.of(shard.from()));
+      Files.write(folder.resolve("to" + number), Packed.of(shard.to()));
+      Files.write(folder.resolve("weight" + number), Packed.of(shard.weight()));
+    }
+    System.setProperty(DIVIDED, "1");
+    try {
+      costs = LocalTeams.run(RANKS, team -> run(new Tape.Recorder(team), folder));
+    } finally {
+      System.clearProperty(DIVIDED);
+    }
   }
 
   @Test
@@ -61,18 +80,23 @@ class ShareCostTest {
   /** Most of them are numbers by account, of which every rank needs all. */
   @Test
   void fewBytesCrossRanks() {
-    double pairs = (double) costs.getFirst().size.pairs() / RANKS;
+    double pairs = (double) costs.getFirst().size.pairs() / PAIRS;
     double build = mean(Cost::buildBytes) / pairs;
     double rest = mean(cost -> cost.tape.sentBytes) / pairs - build;
     assertTrue(build <= 25 && rest <= 135, build + " and " + rest + " bytes a pair");
   }
 
+  @Test
+  void neitherRangeHoldsMuchMoreThanHalf() {
+    for (Cost cost : costs) assertEquals(1, cost.fileBytes / mean(Cost::fileBytes), 0.25);
+  }
+
   /** It also sends the same bytes on another number of threads, as a spare must. */
   @Test
-  void theFullestWorkerRunsInAHundredBytesAPairAndWithinItsEstimate(@TempDir Path folder)
+  void theFullerRangeRunsInAHundredBytesForEightPairsAndWithinItsEstimate()
       throws IOException, InterruptedException {
     Cost fullest = costs.stream().max(Comparator.comparingLong(Cost::fileBytes)).orElseThrow();
-    long heapBytes = Math.min(100 * fullest.size.pairs() / RANKS, fullest.size.peakBytes());
+    long heapBytes = Math.min(100 * fullest.size.pairs() / PAIRS, fullest.size.peakBytes());
     ((Tape.Recorder) fullest.tape).save(folder.resolve("tape"));
     Process replay =
         new ProcessBuilder(
@@ -84,6 +108,7 @@ class ShareCostTest {
                 "-Xmn3m",
                 "-Xmx" + (heapBytes + EMPTY_HEAP_BYTES) / 1024 + "k",
                 "-Dcrosscut.threads=1",
+                "-D" + DIVIDED + "=1",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Replay.class.getName(),
@@ -103,61 +128,73 @@ class ShareCostTest {
     static void main(String[] arguments) throws IOException {
       Tape.Player tape =
           new Tape.Player(Integer.parseInt(arguments[1]), RANKS, Path.of(arguments[0]));
-      run(tape, tape::next);
+      run(tape, Path.of(arguments[0]).resolveSibling(""));
       System.out.print("sent " + tape.sent.getValue());
     }
   }
 
-  private static Cost record(Tape.Recorder tape, SyntheticBank bank, List<byte[]> accounts) {
-    List<byte[]> inputs = new ArrayList<>(accounts);
-    for (int number : BuiltShare.shardsOf(tape)) {
-      EdgeList shard = bank.shard(number);
-      inputs.addAll(
-          List.of(Packed.of(shard.from()), Packed.of(shard.to()), Packed.of(shard.weight())));
-    }
-    return run(tape, () -> tape.note(inputs.removeFirst()));
-  }
-
-  private static Cost run(Tape tape, Supplier<byte[]> inputs) {
-    GivenSource.Result heard = new GivenSource.Result();
-    try (BuiltShare built = build(tape, inputs, heard)) {
+  private static Cost run(Tape tape, Path inputs) {
+    try (Share share =
+        Shares.build(tape, new Filed(inputs), null, null, Shares.Listener.NONE, Progress.NONE)) {
       long buildBytes = tape.sentBytes;
-      Pairs pairs = built.share().pairs();
+      Pairs pairs = share.pairs();
       try (Sample sample =
-          Sparsifier.sample(pairs, new SilentPeers(built.share()), 0.5, 1, Progress.NONE)) {
+          Sparsifier.sample(pairs, new SilentPeers(share), 0.5, 1, Progress.NONE)) {
         int ghosts = pairs.vertices() - pairs.own();
         ShareMemory size =
-            new ShareMemory(heard.vertexOfId.length, pairs.own(), ghosts, pairs.count());
+            new ShareMemory(share.vertexOfId().length, pairs.own(), ghosts, pairs.count());
         return new Cost(tape, size, pairs.bytes(), buildBytes, sample.repairs());
       }
     }
-  }
-
-  private static BuiltShare build(Tape tape, Supplier<byte[]> inputs, BuiltShare.Listener heard) {
-    EdgeList[] shards = new EdgeList[Snapshot.SHARDS];
-    Taped source =
-        new Taped(inputs.get(), Packed.longs(inputs.get()), Packed.ints(inputs.get()), shards);
-    for (int shard : BuiltShare.shardsOf(tape)) {
-      int[] from = Packed.ints(inputs.get());
-      shards[shard] =
-          new EdgeList(from, Packed.ints(inputs.get()), Packed.floats(inputs.get()), from.length);
-    }
-    KeptBlocks none = new KeptBlocks(1, List.of(), _ -> new byte[0]);
-    return BuiltShare.of(tape, source, none, heard, Progress.NONE);
   }
 
   private static double mean(ToLongFunction<Cost> figure) {
     return costs.stream().mapToLong(figure).average().orElseThrow();
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Taped(byte[] holders, long[] hashes, int[] order, EdgeList[] shards)
-      implements GivenSource {
-    @Override
-    public int accounts() {
-      return holders.length;
+  /** It holds as little as a ledger's reader does. */
+  private record Filed(Path files) implements GivenSource {
+    private byte[] bytes(String name) {
+      try {
+        return Files.readAllBytes(files.resolve(name));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
+    @Override
+    public int accounts() {
+      return bytes("holders").length;
+    }
+
+    @Override
+    public Names names(int page) {
+      return new Page(bytes("holders"), Packed.longs(bytes("hashes")));
+    }
+
+    @Override
+    public int holder(int id) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long hash(int id) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public EdgeList shard(int shard) {
+      int[] from = Packed.ints(bytes("from" + shard));
+      return new EdgeList(
+          from,
+          Packed.ints(bytes("to" + shard)),
+          Packed.floats(bytes("weight" + shard)),
+          from.length);
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Page(byte[] holders, long[] hashes) implements ShareSource.Names {
     @Override
     public int holder(int id) {
       return holders[id];
@@ -166,11 +203,6 @@ class ShareCostTest {
     @Override
     public long hash(int id) {
       return hashes[id];
-    }
-
-    @Override
-    public EdgeList shard(int shard) {
-      return shards[shard];
     }
   }
 

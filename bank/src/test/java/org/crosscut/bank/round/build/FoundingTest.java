@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.GivenSource.Pair;
@@ -18,7 +17,7 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.ledger.Snapshot;
 import org.junit.jupiter.api.Test;
 
-class BuiltShareTest {
+class FoundingTest {
   private static final Shape SHAPE = new Shape(20_000, 10, 1.8, 4, 2000);
 
   private final SyntheticBank bank = new SyntheticBank(SHAPE, 2, 1);
@@ -49,7 +48,7 @@ class BuiltShareTest {
   @Test
   void aShareHasJustThePairsAmongTheRoundsBanks() {
     GivenSource source = new Without(bank, 3);
-    Result built = source.build(2, 1, List.of());
+    Result built = source.build(2, null);
     Map<Pair, Float> expected = new HashMap<>();
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
       EdgeList pairs = source.shard(shard);
@@ -74,7 +73,7 @@ class BuiltShareTest {
 
   @Test
   void ownAccountsGoBlockByBlockInTheOrderOfTheirHashesAndThenGhosts() {
-    Result built = bank.build(1, 1, List.of());
+    Result built = bank.build(1, null);
     int[] next = built.blockStarts.clone();
     for (int id : bank.order()) {
       int vertex = built.vertexOfId[id];
@@ -86,8 +85,8 @@ class BuiltShareTest {
 
   @Test
   void neitherTheTeamNorTheLedgersIdsChangeAShare() {
-    Result alone = bank.build(1, 1, List.of());
-    Result other = new SyntheticBank(SHAPE, 2, 7).build(5, 1, List.of());
+    Result alone = bank.build(1, null);
+    Result other = new SyntheticBank(SHAPE, 2, 7).build(5, null);
     assertArrayEquals(alone.blockStarts, other.blockStarts);
     assertArrayEquals(alone.ghostBank, other.ghostBank);
     assertTrue(alone.pairs.equals(other.pairs));
