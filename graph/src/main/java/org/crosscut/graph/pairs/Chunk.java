@@ -74,6 +74,12 @@ record Chunk(
     return new Chunk(kind, size, firstNear, highBits, firstFar, tailsAnInt, itsPage, itsFirstInt);
   }
 
+  /** The same with so much added to all near ends, and to all far ones. */
+  Chunk moved(int near, int far) {
+    return new Chunk(
+        kind, size, firstNear + near, highBits, firstFar + far, tailsAnInt, page, firstInt);
+  }
+
   int ints() {
     return size + Math.ceilDiv(size, tailsAnInt);
   }

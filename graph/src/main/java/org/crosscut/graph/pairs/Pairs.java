@@ -1,5 +1,6 @@
 package org.crosscut.graph.pairs;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,8 +27,7 @@ import org.crosscut.bsp.Team;
  *   while (tile.next()) {
  *     tile.addAtEnds(tile.weight, tile.weight, degree);
  *   }
- * });
- * pairs.tiles().share(degree);
+ * }, Shared.of(degree));
  * }
  */
 public final class Pairs implements AutoCloseable {
@@ -49,10 +49,17 @@ public final class Pairs implements AutoCloseable {
   private final List<List<Chunk>> chunks;
 
   private final long count;
+
+  // The far ends that its tiles show.
+  private final int leastFar;
+  private final int endOfFar;
+
   private final Queue<Tile> idle = new ConcurrentLinkedQueue<>();
 
   /** Collective. */
-  private Pairs(Tiles tiles, Pages pages, List<List<Chunk>> chunks) {
+  private Pairs(Tiles tiles, Pages pages, List<List<Chunk>> chunks, int leastFar, int endOfFar) {
+    this.leastFar = leastFar;
+    this.endOfFar = endOfFar;
     this.tiles = tiles;
     this.pages = pages;
     this.chunks = chunks;
@@ -91,7 +98,7 @@ public final class Pairs implements AutoCloseable {
       body.accept(tile, out);
       chunks.set(tile, out.finish());
     });
-    return new Pairs(tiles, pages, chunks);
+    return new Pairs(tiles, pages, chunks, 0, tiles.vertices());
   }
 
   /**
@@ -113,6 +120,34 @@ public final class Pairs implements AutoCloseable {
           body.accept(tile, out);
           chunks.get(tile).forEach(chunk -> pages.free(chunk.page()));
         });
+  }
+
+  /**
+   * The pairs within one of this rank's districts, for this process alone. It copies no pair, and
+   * must not be closed. A pair with a ghost is shown only in the ghost's tile, but counts of pairs
+   * and entries include all that is not shown.
+   *
+   * <p>Accounts are numbered from the start of the {@linkplain Tile#STRIP strip} that has the
+   * district's first, and its ghosts follow them.
+   */
+  public Pairs within(int district) {
+    int first = tiles.firstAccount(district);
+    int offset = first & -Tile.STRIP;
+    IntArrayList starts = IntArrayList.of(0);
+    List<List<Chunk>> moved = new ArrayList<>();
+    if (first > offset) {
+      starts.add(first - offset);
+      moved.add(List.of());
+    }
+    for (int tile = 0; tile < tiles.count(); tile++) {
+      if (tiles.districtOf(tile) != district) continue;
+      int shift = starts.topInt() - tiles.from(tile);
+      moved.add(chunks.get(tile).stream().map(chunk -> chunk.moved(shift, -offset)).toList());
+      starts.add(tiles.to(tile) + shift);
+    }
+    int own = tiles.firstAccount(district + 1) - offset;
+    Tiles its = new Tiles(Team.SOLO, own, starts.toIntArray());
+    return new Pairs(its, pages, moved, first - offset, own);
   }
 
   /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */
@@ -212,7 +247,8 @@ public final class Pairs implements AutoCloseable {
     }
     tiles.noteRead(index);
     Tile spare = idle.poll();
-    Tile tile = spare == null ? new Tile(tiles, pages.new Reader(), idle) : spare;
+    Tile tile =
+        spare == null ? new Tile(tiles, pages.new Reader(), idle, leastFar, endOfFar) : spare;
     tile.open(index, chunks.get(index));
     return tile;
   }

@@ -16,6 +16,10 @@ public record Shared(MemorySegment array, long bytesAVertex) {
     return new Shared(MemorySegment.ofArray(values), Integer.BYTES);
   }
 
+  public static Shared of(float[] values) {
+    return new Shared(MemorySegment.ofArray(values), Float.BYTES);
+  }
+
   /** Of an array by own account, a tile of ghosts has none. */
   MemorySegment part(Tiles tiles, int tile) {
     long from = Math.min(tiles.from(tile) * bytesAVertex, array.byteSize());

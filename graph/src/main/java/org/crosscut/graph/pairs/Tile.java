@@ -53,6 +53,11 @@ public final class Tile implements AutoCloseable {
   private final Tiles tiles;
   private final Pages.Reader pages;
   private final Queue<Tile> idle;
+
+  // The far ends that are shown.
+  private final int leastFar;
+  private final int endOfFar;
+
   private List<Chunk> chunks = List.of();
   private boolean isOpen;
   private int index;
@@ -60,10 +65,12 @@ public final class Tile implements AutoCloseable {
   private int kind;
   private int size;
 
-  Tile(Tiles tiles, Pages.Reader pages, Queue<Tile> idle) {
+  Tile(Tiles tiles, Pages.Reader pages, Queue<Tile> idle, int leastFar, int endOfFar) {
     this.tiles = tiles;
     this.pages = pages;
     this.idle = idle;
+    this.leastFar = leastFar;
+    this.endOfFar = endOfFar;
   }
 
   void open(int tile, List<Chunk> ofTile) {
@@ -81,6 +88,10 @@ public final class Tile implements AutoCloseable {
 
   public int index() {
     return index;
+  }
+
+  public int district() {
+    return tiles.districtOf(index);
   }
 
   /** The first vertex. */
@@ -119,21 +130,47 @@ public final class Tile implements AutoCloseable {
 
   /** Decodes the next chunk of one of these kinds, if there is one. Others cost nothing. */
   public boolean next(int kinds) {
+    return next(kinds, leastFar, endOfFar);
+  }
+
+  /** The same for the entries whose far ends are from one vertex to before another. */
+  public boolean next(int kinds, int least, int end) {
     if (!isOpen) {
       throw new IllegalStateException("tile " + index + " was closed, and may be another reader's");
     }
     while (nextChunk < chunks.size()) {
       Chunk chunk = chunks.get(nextChunk++);
-
       kind = chunk.kind();
       size = chunk.size();
-      if ((kind & kinds) != 0) {
-        chunk.decode(pages.read(chunk.page()), near, far, weightBits);
-        Columns.toFloats(size, weightBits, weight);
-        return true;
-      }
+      if ((kind & kinds) == 0 || chunk.firstFar() >= end || endsBefore(chunk, least)) continue;
+      chunk.decode(pages.read(chunk.page()), near, far, weightBits);
+      if (far[0] < least || far[size - 1] >= end) clip(placeOf(least), placeOf(end));
+      Columns.toFloats(size, weightBits, weight);
+      if (size > 0) return true;
     }
     return false;
+  }
+
+  /** As far as the chunk that follows it shows. */
+  private boolean endsBefore(Chunk chunk, int vertex) {
+    return nextChunk < chunks.size()
+        && chunks.get(nextChunk).firstNear() == chunk.firstNear()
+        && chunks.get(nextChunk).firstFar() < vertex;
+  }
+
+  private int placeOf(int vertex) {
+    int place = 0;
+    while (place < size && far[place] < vertex) {
+      place++;
+    }
+    return place;
+  }
+
+  private void clip(int from, int to) {
+    size = to - from;
+    System.arraycopy(near, from, near, 0, size);
+    System.arraycopy(far, from, far, 0, size);
+    System.arraycopy(weightBits, from, weightBits, 0, size);
   }
 
   /** The number of entries in this chunk. */

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Peers;
@@ -94,6 +95,9 @@ public final class Sparsifier {
     Ends ends = rates.ends;
     Remoteness remoteness = rates.remoteness;
     long seed = rates.seed;
+    if (Collectives.max(share.team(), ends.slow().lacksDistrict(share.tiles()) ? 1 : 0) > 0) {
+      ends.slow().search(share, Degrees.of(share));
+    }
     Previews shown = remoteness.isLargeAndPlain() ? previews : Previews.IGNORED;
     try (Draw draw = new Draw(share, ends, seed)) {
       long boundedEdges = draw.begin(shown::drawn);

@@ -14,6 +14,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.boundary.Peers;
+import org.crosscut.spectral.sparsify.slow.Shares;
 
 /** Deals a graph to banks, runs each bank's sparsifier, passes their messages on, and merges. */
 public final class Banks {
@@ -31,7 +32,10 @@ public final class Banks {
 
   /** One bank's pairs, and the account that each of its vertices is. */
   private record Share(EdgeList edges, int own, int[] account, byte[] ghostBank) {
-    Pairs pairs(Team team, int tiles) {
+    Pairs pairs(Team team, int tiles, int districts) {
+      if (districts > 1) {
+        return Shares.divided(team, own, account.length, own / Math.max(2, tiles - 1) + 1, edges);
+      }
       List<EdgeList> given = team.rank() == 0 ? List.of(edges) : List.of();
       return Graphs.pairsOf(team, own, account.length, account.length / tiles + 1, given);
     }
@@ -52,6 +56,7 @@ public final class Banks {
   private final EdgeList payments;
   private final List<Share> shares = new ArrayList<>();
   private int tiles = TILES;
+  private int districts = 1;
 
   /** Each payment belongs to the bank of its first end. */
   public Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
@@ -92,6 +97,12 @@ public final class Banks {
     return this;
   }
 
+  /** With two, the border halves each bank's own accounts, whatever joins them. */
+  public Banks inDistricts(int count) {
+    districts = count;
+    return this;
+  }
+
   EdgeList payments() {
     return payments;
   }
@@ -118,6 +129,23 @@ public final class Banks {
                 Previews.IGNORED));
   }
 
+  /** The rates are made by two ranks, and each then samples alone as if it had lost the other. */
+  List<Graph> sparsifyAfterLoss(double epsilon, long seed) {
+    Share only = shares.getFirst();
+    return LocalTeams.run(
+        2,
+        team -> {
+          Rates rates;
+          try (Pairs half = only.pairs(team, tiles, districts)) {
+            rates = Sparsifier.rates(half, nobody(), epsilon, seed, _ -> {});
+          }
+          try (Pairs all = only.pairs(Team.SOLO, tiles, districts);
+              Sample sample = Sparsifier.sample(all, rates, _ -> {}, Previews.IGNORED)) {
+            return merge(only.named(sample.kept()));
+          }
+        });
+  }
+
   private Merged run(int ranks, Sampler sampler) {
     Mail mail =
         new Mail(
@@ -138,7 +166,7 @@ public final class Banks {
 
   private Part run(int bank, Team team, Mail mail, Sampler sampler) {
     Share share = shares.get(bank);
-    try (Pairs pairs = share.pairs(team, tiles);
+    try (Pairs pairs = share.pairs(team, tiles, districts);
         Sample sample = sampler.sample(pairs, new Others(bank, mail), bank)) {
       return new Part(share.named(sample.kept()), sample);
     } catch (RuntimeException | Error e) {

@@ -11,18 +11,24 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Components;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Small graphs of random shape, scale and division among banks, checked exactly. The system
  * property {@code crosscut.consortia} sets how many.
  */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class RandomConsortiumTest {
+  @Parameter int districts;
+
   private static final String LEAST_FOR_CORES = "crosscut.leastAccountsForCores";
 
   @Test
   void theMergedGraphIsWithinEpsilon() {
-    IntStream.range(0, Integer.getInteger("crosscut.consortia", 120))
-        .forEach(RandomConsortiumTest::check);
+    IntStream.range(0, Integer.getInteger("crosscut.consortia", 120)).forEach(this::check);
   }
 
   /** As in a large bank, whose tiles hold whole communities. */
@@ -40,29 +46,29 @@ class RandomConsortiumTest {
   /** These once erred by up to 190%: one side of a weak cut never became a set of its own. */
   @Test
   void aWeakCutAtTheEdgeOfTheBulkIsSeen() {
-    IntStream.of(3037, 3165, 102464, 200895, 201303, 201358).forEach(RandomConsortiumTest::check);
+    IntStream.of(3037, 3165, 102464, 200895, 201303, 201358).forEach(this::check);
   }
 
   /** These once lost up to 99% of the cut around one account and the ghosts that it pays most. */
   @Test
   void aWeakSetWithOneOwnAccountIsSeen() {
-    IntStream.of(169, 284, 425, 512).forEach(RandomConsortiumTest::check);
+    IntStream.of(169, 284, 425, 512).forEach(this::check);
   }
 
   /** These once got a bridge that was already kept: each rank left that pair to the other. */
   @Test
   void aKeptPairBetweenRanksJoinsItsComponents() {
-    IntStream.of(1183, 3075, 4221).forEach(RandomConsortiumTest::check);
+    IntStream.of(1183, 3075, 4221).forEach(this::check);
   }
 
-  private static void check(int seed) {
+  private void check(int seed) {
     check(seed, UnaryOperator.identity());
   }
 
-  private static void check(int seed, UnaryOperator<Banks> layout) {
+  private void check(int seed, UnaryOperator<Banks> layout) {
     Random random = new Random(Hashing.mix(3, seed));
     Shape shape = Shape.draw(random);
-    Banks banks = layout.apply(shape.build(random));
+    Banks banks = layout.apply(shape.build(random)).inDistricts(districts);
     Graph whole = banks.whole();
     Banks.Merged merged = banks.sparsify(shape.epsilon, seed, 1 + (seed & 1));
     Graph thinned = merged.graph();

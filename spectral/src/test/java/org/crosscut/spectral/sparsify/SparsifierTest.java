@@ -30,10 +30,20 @@ class SparsifierTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void soItIsInTwoDistricts(HardCase hardCase) {
+    Banks banks = hardCase.build(1).inDistricts(2);
+    assertWithin(0.5, banks, banks.sparsify(0.5, 1, 2));
+    assertWithin(0.25, banks, banks.sparsify(0.25, 2, 2));
+    assertWithin(0.99, banks, banks.sparsify(0.99, 1, 1));
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {0.1, 0.9})
   void theEndsOfEpsilonsRangeHold(double epsilon) {
     Banks banks = HardCase.COMMUNITIES.build(2);
     assertWithin(epsilon, banks, banks.sparsify(epsilon, 1, 1));
+    assertWithin(epsilon, banks, banks.inDistricts(2).sparsify(epsilon, 1, 2));
   }
 
   @Test
@@ -54,12 +64,34 @@ class SparsifierTest {
 
   @Test
   void aSampleFollowsItsSeedAndNotItsTeam() {
-    Banks banks = HardCase.COMMUNITIES.build(3);
+    Banks banks = HardCase.COMMUNITIES.build(3).inDistricts(2);
     Graph first = banks.sparsify(0.5, 1, 2).graph();
     for (int ranks : new int[] {1, 2, 7}) {
       assertArrayEquals(first.weight(), banks.sparsify(0.5, 1, ranks).graph().weight());
     }
     assertTrue(!Arrays.equals(first.weight(), banks.sparsify(0.5, 2, 2).graph().weight()));
+  }
+
+  /** The second district begins beyond the first strip, and so numbers its accounts anew. */
+  @Test
+  void twoDistrictsCostFewEdgesAndEitherRankCanGoOnAlone() {
+    int accounts = 100_000;
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 12 * accounts; i++) {
+      int from = i % accounts;
+      int within = from / 25_001 * 25_001 + random.nextInt(24_997);
+      int to = random.nextInt(7) == 0 ? random.nextInt(accounts) : within;
+      edges.add(from, to, (float) Math.exp(random.nextGaussian()));
+    }
+    Banks bank = new Banks(accounts, edges, _ -> 0);
+    long undivided = bank.sparsify(0.5, 1, 1).graph().entries();
+    Graph divided = bank.inDistricts(2).sparsify(0.5, 1, 2).graph();
+    assertEquals(1, (double) divided.entries() / undivided, 0.02);
+    for (Graph alone : bank.sparsifyAfterLoss(0.5, 1)) {
+      assertArrayEquals(divided.target(), alone.target());
+      assertArrayEquals(divided.weight(), alone.weight());
+    }
   }
 
   @Test
@@ -86,6 +118,8 @@ class SparsifierTest {
         assertEquals(1, cutBelow(80, thinned) / cutBelow(80, banks.whole()), 0.3);
         double keptPart = (double) thinned.entries() / banks.whole().entries();
         assertTrue(keptPart < 0.75, keptPart + " kept of " + weights[0] + " at " + accountsABank);
+        Graph divided = banks.inDistricts(2).sparsify(0.5, links, 2).graph();
+        assertEquals(1, cutBelow(80, divided) / cutBelow(80, banks.whole()), 0.3);
       }
     }
   }

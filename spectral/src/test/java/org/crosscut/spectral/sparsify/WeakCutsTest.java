@@ -9,11 +9,17 @@ import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.DisjointSets;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts so light that neither a bank's measurement nor a dense solver sees them. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class WeakCutsTest {
+  @Parameter int districts;
+
   private static final int SIDE = 24;
   private static final int ACCOUNTS = SIDE * SIDE;
 
@@ -23,7 +29,7 @@ class WeakCutsTest {
   void everySetKeepsItsCutWhenAmountsSpanManyDecades(int decades) {
     for (int seed = 0; seed < 8; seed++) {
       EdgeList edges = grid(decades, new SplittableRandom(seed));
-      Banks banks = new Banks(ACCOUNTS, edges, _ -> 0);
+      Banks banks = new Banks(ACCOUNTS, edges, _ -> 0).inDistricts(districts);
       Graph whole = banks.whole();
       Graph thinned = banks.sparsify(0.5, seed, 1 + seed % 3).graph();
       DisjointSets sets = new DisjointSets(ACCOUNTS);

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.boundary;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -33,12 +34,13 @@ final class Support {
   /** The ghosts' codes, by vertex. Collective. */
   static byte[] given(Pairs share, char[] local, SlowResistances slow, int bank, Budget budget) {
     byte[] codes = new byte[share.vertices()];
-    share.pass(tile -> {
-      if (tile.isOfGhosts()) {
-        give(tile, local, slow, budget.slow() / budget.single(), offset(bank), codes);
-      }
-    });
-    share.tiles().share(codes);
+    share.pass(
+        tile -> {
+          if (tile.isOfGhosts()) {
+            give(tile, local, slow, budget.slow() / budget.single(), offset(bank), codes);
+          }
+        },
+        Shared.of(codes));
     return codes;
   }
 

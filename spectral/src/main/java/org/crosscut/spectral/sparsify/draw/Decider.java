@@ -16,7 +16,7 @@ import org.crosscut.spectral.sparsify.slow.SlowRates;
  */
 final class Decider {
   private final Tile tile;
-  private final Rates rates;
+  private final ChunkRates rates;
   private final SlowRates slow;
   private final Walks walks;
   private final Sums counted;
@@ -32,7 +32,7 @@ final class Decider {
   /** Entries that other tiles need, or may add to, must be sorted. */
   Decider(Ends ends, Tile tile, long seed, TileWriter inOrder, PairsBuilder.Writer toSort) {
     this.tile = tile;
-    this.rates = new Rates(ends, tile);
+    this.rates = new ChunkRates(ends, tile);
     this.slow = ends.slow().rates(tile, ends.budget().slow());
     this.walks = new Walks(tile.from(), tile.to(), seed);
     this.counted = new Sums(tile);
@@ -52,7 +52,7 @@ final class Decider {
     while (next()) {
       int size = keepDecidedInPlace();
       bounded += tile.isOfGhosts() ? rates.restingOnPeers(size, rate) : 0;
-      Rates.multiply(size, tile.weight, rate, chance);
+      ChunkRates.multiply(size, tile.weight, rate, chance);
       keepPicked();
     }
     return bounded;

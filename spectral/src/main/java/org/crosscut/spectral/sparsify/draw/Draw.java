@@ -18,7 +18,7 @@ import org.crosscut.spectral.sparsify.rows.Union;
 import org.crosscut.spectral.sparsify.slow.Bridges;
 
 /**
- * One sample of a share's edges, at their {@link Rates}.
+ * One sample of a share's edges, at their {@link ChunkRates}.
  *
  * <p>One end of each edge {@linkplain Decider decides} it, so that end's count is right to within
  * one. The other end is left to chance, and among millions some lose most of their edges. Those are
@@ -63,7 +63,7 @@ public final class Draw implements AutoCloseable {
 
   /** Adds the dropped edges that keep the components whole, at their own weights. Collective. */
   public void bridge() {
-    keepWhole(Bridges.find(share, files(), ends.slow()));
+    keepWhole(Bridges.find(share, files()));
   }
 
   /**

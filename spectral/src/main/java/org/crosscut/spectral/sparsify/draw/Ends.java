@@ -10,7 +10,8 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /**
- * What the {@link Rates} need of each vertex, in one int, so that a far end costs one cache miss.
+ * What the {@link ChunkRates} need of each vertex, in one int, so that a far end costs one cache
+ * miss.
  *
  * <p>Once degrees are fitted, a sample's error is the norm of a random matrix whose entry for an
  * edge is the change in its weight times &radic;(&rho;<sub>u</sub>&rho;<sub>v</sub>), with &rho;

@@ -5,6 +5,7 @@ import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
@@ -68,22 +69,23 @@ final class Fit {
       List<Pairs> sample, Ends ends, float[][] due, byte @Nullable [] before) {
     Tiles tiles = sample.getFirst().tiles();
     byte[] after = before == null ? new byte[tiles.vertices()] : before.clone();
-    tiles.forEachMine(tile -> {
-      Balance balance = new Balance(sample, tile, ends, due, true, before);
-      int[] steps = new int[Tile.CHUNK];
-      for (int first = tiles.from(tile); first < tiles.to(tile); first += Tile.CHUNK) {
-        int count = Math.min(Tile.CHUNK, tiles.to(tile) - first);
-        balance.read(first, count);
-        int ghosts = first < ends.own() ? 0 : count;
-        tolerateInPlace(first, ghosts, ends, balance.conductance, balance.missing);
-        wantInPlace(count, balance.gift, balance.room, balance.missing);
-        widen(first, count, after, steps);
-        pullInPlace(count, balance.missing, steps);
-        store(first, count, steps, after);
-        releaseVouched(first, ghosts, ends, after);
-      }
-    });
-    tiles.share(after);
+    tiles.forEachMine(
+        tile -> {
+          Balance balance = new Balance(sample, tile, ends, due, true, before);
+          int[] steps = new int[Tile.CHUNK];
+          for (int first = tiles.from(tile); first < tiles.to(tile); first += Tile.CHUNK) {
+            int count = Math.min(Tile.CHUNK, tiles.to(tile) - first);
+            balance.read(first, count);
+            int ghosts = first < ends.own() ? 0 : count;
+            tolerateInPlace(first, ghosts, ends, balance.conductance, balance.missing);
+            wantInPlace(count, balance.gift, balance.room, balance.missing);
+            widen(first, count, after, steps);
+            pullInPlace(count, balance.missing, steps);
+            store(first, count, steps, after);
+            releaseVouched(first, ghosts, ends, after);
+          }
+        },
+        Shared.of(after));
     return after;
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.draw;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -18,8 +19,7 @@ public final class LocalResistances {
   /** Their briefs, by vertex. Collective. */
   public static char[] of(Pairs share, Degrees degrees) {
     char[] local = new char[share.vertices()];
-    share.pass(tile -> resist(tile, degrees.parts(), local));
-    share.tiles().share(local);
+    share.pass(tile -> resist(tile, degrees.parts(), local), Shared.of(local));
     return local;
   }
 

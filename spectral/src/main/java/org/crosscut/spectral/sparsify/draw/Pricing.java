@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.draw;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
@@ -45,8 +46,12 @@ final class Pricing {
     pricing.guess(share);
     for (int sweeps = 1; ; sweeps++) {
       boolean maySettle = sweeps >= LEAST_SWEEPS;
-      double open = share.sums(1, (tile, into) -> into[0] = pricing.sweep(tile, maySettle))[0];
-      share.tiles().share(pricing.price);
+      double open =
+          share
+              .sums(
+                  1,
+                  (tile, into) -> into[0] = pricing.sweep(tile, maySettle),
+                  Shared.of(pricing.price))[0];
       ends.adopt(pricing.price);
       if (open == 0 || sweeps == MOST_SWEEPS) return;
     }
@@ -91,7 +96,7 @@ final class Pricing {
 
   /** Each row's variance, and the raw second moment of its light edges. */
   private void sum(Tile tile, Sums variance, Sums raw) {
-    Rates rates = new Rates(ends, tile);
+    ChunkRates rates = new ChunkRates(ends, tile);
     while (tile.next()) {
       rates.readLocal(tile.size());
       momentsInPlace(tile.size(), rates.local, rates.scale, tile.weight);

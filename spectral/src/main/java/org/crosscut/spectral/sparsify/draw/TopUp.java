@@ -68,7 +68,7 @@ record TopUp(List<Pairs> sample, Ends ends, float[][] due, Caution caution) {
 
   /** The edges that each such vertex may take, from it. Their rates are added to a list. */
   private EdgeList offers(Tile tile, float[] wanted, FloatArrayList theirRates) {
-    Rates rates = new Rates(ends, tile);
+    ChunkRates rates = new ChunkRates(ends, tile);
     SlowRates slow = ends.slow().rates(tile, ends.budget().slow());
     float[] rate = new float[Tile.CHUNK];
     int[] taker = new int[Tile.CHUNK];
@@ -101,7 +101,8 @@ record TopUp(List<Pairs> sample, Ends ends, float[][] due, Caution caution) {
   }
 
   /** Lists the light entries whose end that did not decide is in this tile, and wants more. */
-  private static int listOpen(Tile tile, Rates rates, byte[] wants, int[] taker, int[] places) {
+  private static int listOpen(
+      Tile tile, ChunkRates rates, byte[] wants, int[] taker, int[] places) {
     int mayDecide = tile.kind() == Tile.GHOSTS ? 0 : 1;
     int isInside = tile.isInside() ? 1 : 0;
     int count = 0;

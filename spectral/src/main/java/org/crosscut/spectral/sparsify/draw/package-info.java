@@ -4,9 +4,9 @@
  * <p>{@link org.crosscut.spectral.sparsify.draw.LocalResistances} and the peers' {@link
  * org.crosscut.spectral.sparsify.boundary.CrossBankBound} go into a table of {@link
  * org.crosscut.spectral.sparsify.draw.Ends}, whose prices {@code Pricing} finds, and from which any
- * pass can work out an edge's {@code Rates}. In a {@link org.crosscut.spectral.sparsify.draw.Draw},
- * a {@code Decider} and a {@code TopUp} pick edges by {@code Walks}, and write them as {@code
- * Drawn}. The {@code Fit} then moves their weights until each vertex's {@code Balance} is even. See
- * journal/streamed-sample.md.
+ * pass can work out an edge's {@code ChunkRates}. In a {@link
+ * org.crosscut.spectral.sparsify.draw.Draw}, a {@code Decider} and a {@code TopUp} pick edges by
+ * {@code Walks}, and write them as {@code Drawn}. The {@code Fit} then moves their weights until
+ * each vertex's {@code Balance} is even. See journal/streamed-sample.md.
  */
 package org.crosscut.spectral.sparsify.draw;

@@ -10,6 +10,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 
@@ -47,8 +48,10 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
 
   /** The same for some of the tiles. */
   void pass(IntPredicate isWanted, Scan... scans) {
+    Shared[] written =
+        Arrays.stream(scans).flatMap(scan -> scan.written().stream()).toArray(Shared[]::new);
     List<List<byte[]>> byTile =
-        tiles().gather(index -> read(index, isWanted.test(index), scans)).stream()
+        tiles().gather(index -> read(index, isWanted.test(index), scans), written).stream()
             .map(message -> Segments.read(new ByteReader(message)))
             .toList();
     for (int i = 0; i < scans.length; i++) {

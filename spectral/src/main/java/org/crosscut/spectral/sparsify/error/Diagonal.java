@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -94,9 +95,12 @@ final class Diagonal implements Scan {
   }
 
   @Override
-  public void finish(List<int[]> byTile) {
-    comparison.tiles().share(codes);
+  public List<Shared> written() {
+    return List.of(Shared.of(codes));
   }
+
+  @Override
+  public void finish(List<int[]> byTile) {}
 
   /** By vertex. */
   int[] codes() {

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.slow.Heaviest;
@@ -44,9 +43,8 @@ final class KeptCuts implements Scan {
     this.sets = sets;
     this.units = new AtomicLongArray(2 * sets.count());
     this.change = new double[sets.count()];
-    this.members =
-        new Chosen(Indices.where(sets.count() > 1 ? tiles.own() : 0, v -> sets.of(v) > 0), tiles);
-    this.setOf = Arrays.stream(members.vertices()).map(sets::of).toArray();
+    this.members = new Chosen(sets.members(), tiles);
+    this.setOf = sets.setOf();
   }
 
   /** A ghost goes with its heaviest payer, unless the ground holds it more. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -105,8 +106,12 @@ final class Noise implements Scan {
   }
 
   @Override
+  public List<Shared> written() {
+    return List.of(Shared.of(around));
+  }
+
+  @Override
   public void finish(List<int[]> byTile) {
-    tiles.share(around);
     int[] means = Scan.joined(byTile);
     Arrays.sort(means);
     typical =

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.error;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ interface Scan {
 
   /** For the tile of these vertices. Several threads call it. */
   Reader open(int from, int to);
+
+  /** The arrays in which readers write their tiles' parts. */
+  default List<Shared> written() {
+    return List.of();
+  }
 
   /** Takes what was found in every tile of every rank. Collective. */
   void finish(List<int[]> byTile);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.spectral.sparsify.slow.WeakSets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ final class Searches {
   private final Remoteness remoteness;
   private final Diagonal diagonal;
   private final Stars stars;
+  private final WeakSets weakSets;
 
   /** By side, where faults were mended. Their stars no longer show what may be left around them. */
   private final int[][] mended = {Scan.NOTHING, Scan.NOTHING};
@@ -77,6 +79,7 @@ final class Searches {
     this.limit = (float) limit;
     this.remoteness = remoteness;
     this.seed = seed;
+    this.weakSets = remoteness.slow().weakSets(comparison.exact());
     this.diagonal = Diagonal.of(comparison);
     this.stars = Stars.of(comparison, diagonal, this.limit);
   }
@@ -97,7 +100,7 @@ final class Searches {
 
   /** Collective. */
   Gathered nearStars() {
-    KeptCuts cuts = new KeptCuts(comparison, remoteness.slow().weakSets());
+    KeptCuts cuts = new KeptCuts(comparison, weakSets);
     Ripples ripples = new Ripples(comparison, diagonal, suspects(), limit);
     if (remote == null) {
       Noise noise = new Noise(comparison.tiles(), diagonal, stars, limit);

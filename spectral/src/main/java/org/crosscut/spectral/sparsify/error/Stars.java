@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Counts;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 
 /**
@@ -56,8 +57,9 @@ final class Stars {
     List<byte[]> byTile =
         changed
             .exact()
-            .gather(tile -> tiles.test(tile.index()) ? score(changed, tile) : new byte[0]);
-    changed.tiles().share(steps);
+            .gather(
+                tile -> tiles.test(tile.index()) ? score(changed, tile) : new byte[0],
+                Shared.of(steps));
     for (int tile = 0; tile < worstByTile.length; tile++) {
       if (tiles.test(tile)) {
         worstByTile[tile] = Packed.longs(byTile.get(tile));

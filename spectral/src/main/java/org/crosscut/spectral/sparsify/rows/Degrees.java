@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.rows;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 
 /**
@@ -11,9 +12,10 @@ import org.crosscut.graph.pairs.Tile;
  * @param parts by vertex, its heaviest pair, rounded down, above the sum of all the others. With
  *     the degree in these two parts, no precision is lost in taking one pair from it.
  * @param ofOwn by own account, the weight that leaves its tile, above the number of its pairs with
- *     other own accounts
+ *     other own accounts. A rank has only those of its own tiles.
+ * @param first the vertex that the methods know as zero
  */
-public record Degrees(int[] parts, int[] ofOwn) {
+public record Degrees(int[] parts, int[] ofOwn, int first) {
   /** Leaves room for one more addition. */
   private static final float LARGEST_SUM = Float.MAX_VALUE / 4;
 
@@ -22,23 +24,27 @@ public record Degrees(int[] parts, int[] ofOwn) {
 
   /** Collective. */
   public static Degrees of(Pairs share) {
-    Degrees degrees = new Degrees(new int[share.vertices()], new int[share.own()]);
-    share.pass(degrees::sum);
-    share.tiles().share(degrees.parts);
-    share.tiles().share(degrees.ofOwn);
+    Degrees degrees = new Degrees(new int[share.vertices()], new int[share.own()], 0);
+    share.pass(degrees::sum, Shared.of(degrees.parts));
     return degrees;
   }
 
+  /** The same for accounts that are numbered from this one. */
+  public Degrees from(int account) {
+    return new Degrees(parts, ofOwn, account);
+  }
+
   public float of(int v) {
-    return Magnitudes.value(parts[v] >>> Character.SIZE) + Magnitudes.value((char) parts[v]);
+    int both = parts[first + v];
+    return Magnitudes.value(both >>> Character.SIZE) + Magnitudes.value((char) both);
   }
 
   public float leavingTile(int account) {
-    return Magnitudes.value(ofOwn[account] >>> Character.SIZE);
+    return Magnitudes.value(ofOwn[first + account] >>> Character.SIZE);
   }
 
   public float innerPairs(int account) {
-    return Magnitudes.value((char) ofOwn[account]);
+    return Magnitudes.value((char) ofOwn[first + account]);
   }
 
   private void sum(Tile tile) {

@@ -48,10 +48,7 @@ final class Boruvka {
     return hierarchy;
   }
 
-  /**
-   * Adds at least one level, and goes on while sets join and none has nearly all accounts.
-   * Collective.
-   */
+  /** Adds at least one level, and goes on while sets join and none has nearly all accounts. */
   void begin(Pairs candidates, Skeleton skeleton) {
     Round round = join(choose(candidates), skeleton.omitted(), skeleton.followers());
     while (round.goesOn) {
@@ -59,7 +56,7 @@ final class Boruvka {
     }
   }
 
-  /** Adds levels until each set is a component, given all pairs between the sets. Collective. */
+  /** Adds levels until each set is a component, given all pairs between the sets. */
   void finish(Pairs candidates) {
     while (sets > 1) {
       join(sets == 2 ? new long[sets] : choose(candidates), new char[sets]);

@@ -50,8 +50,6 @@ public final class Bridges {
    */
   private final int[] outliers;
 
-  private final int components;
-
   private Bridges(DisjointSets sets, int accounts) {
     int[] some =
         IntStream.range(0, 99)
@@ -60,21 +58,13 @@ public final class Bridges {
             .toArray();
     this.sets = sets;
     this.outliers = new int[Math.ceilDiv(accounts, Integer.SIZE)];
-    this.components =
-        (int)
-            Parallel.sum(
-                accounts, GRAIN, (from, to) -> markOutliers(from, to, some[some.length / 2]));
+    Parallel.forRange(accounts, GRAIN, (from, to) -> markOutliers(from, to, some[some.length / 2]));
   }
 
-  /** Returns the number of components that begin among these accounts. */
-  private int markOutliers(int from, int to, int usual) {
-    int roots = 0;
+  private void markOutliers(int from, int to, int usual) {
     for (int v = from; v < to; v++) {
-      int root = sets.find(v);
-      if (root == v) roots++;
-      if (root != usual) outliers[v >>> 5] |= 1 << v;
+      if (sets.find(v) != usual) outliers[v >>> 5] |= 1 << v;
     }
-    return roots;
   }
 
   /**
@@ -82,7 +72,7 @@ public final class Bridges {
    *
    * @param kept files on the share's tiles, with any weights
    */
-  public static EdgeList find(Pairs share, List<Pairs> kept, SlowResistances slow) {
+  public static EdgeList find(Pairs share, List<Pairs> kept) {
     if (share.count() == 0) {
       return new EdgeList();
     }
@@ -95,9 +85,6 @@ public final class Bridges {
     joinRanks(share.team(), share.own(), sets);
     Bridges exact = new Bridges(sets, share.own());
     EdgeList bridges = new EdgeList();
-    if (exact.components == slow.components()) {
-      return bridges;
-    }
     IntSet ghosts = new IntOpenHashSet();
     for (Way way : exact.heaviestFirst(share, sample)) {
       if (sets.find(way.from) != sets.find(way.to)) {

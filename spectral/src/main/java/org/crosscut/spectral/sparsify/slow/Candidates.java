@@ -34,7 +34,7 @@ final class Candidates {
   }
 
   /**
-   * Each pair once, at its true level and with a {@link Note} of its variance. Collective.
+   * Each pair once, at its true level and with a {@link Note} of its variance.
    *
    * @param isRaised whether the pairs are a {@link Skeleton}'s
    */

@@ -22,7 +22,7 @@ final class Choices {
   }
 
   /**
-   * By set, the rank of that pair above the set that it leads to, or zero. Collective.
+   * By set, the rank of that pair above the set that it leads to, or zero.
    *
    * @param set by account, or null while each is its own
    */
@@ -33,7 +33,6 @@ final class Choices {
       candidates.pass(tile -> new Choices(choice).offerInside(tile));
     }
     candidates.pass(tile -> new Choices(choice).offer(tile, set));
-    Slices.maxInPlace(candidates.team(), choice);
     return choice;
   }
 

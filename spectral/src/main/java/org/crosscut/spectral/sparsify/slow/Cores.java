@@ -5,8 +5,8 @@ import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -24,7 +24,7 @@ final class Cores {
   /** With less of the entries in cores, copying the rest costs more than it spares. */
   private static final double LEAST_PART = 0.6;
 
-  // A core's figures, as they travel.
+  // A core's figures.
   private static final int VOLUME = 0;
   private static final int ENTRIES = 1;
   private static final int FIGURES = 2;
@@ -46,34 +46,28 @@ final class Cores {
   /** By account, the brief of its slow resistance to its own core. */
   private final char[] within;
 
-  /** By account, the brief of its {@link Degrees#innerPairs}. */
-  private final char[] pairs;
-
   private double allEntries;
 
-  /** Collective. */
   Cores(Pairs share, Degrees degrees, long seed) {
     Tiles tiles = share.tiles();
     this.firstNode = new int[tiles.count() + 1];
     this.codes = new int[share.own()];
     this.within = new char[share.own()];
-    this.pairs = new char[share.own()];
     int mostAccounts = new Layers(share).largestTile();
     Pool<CoreSearch> searches = new Pool<>(() -> new CoreSearch(mostAccounts));
-    List<byte[]> found =
-        share.gather(tile ->
-            tile.isOfGhosts()
-                ? Packed.of(new double[2 * FIGURES])
-                : searches.lend(search -> {
-                  int cores = search.search(tile, degrees, Hashing.mix(seed, tile.index()));
-                  return Packed.of(describe(tile.from(), tile.to(), degrees, search, cores));
-                }));
+    double[][] found = new double[tiles.count()][2 * FIGURES];
+    share.pass(tile -> {
+      if (tile.isOfGhosts()) return;
+      searches.use(search -> {
+        int cores = search.search(tile, degrees, Hashing.mix(seed, tile.index()));
+        found[tile.index()] = describe(tile.from(), tile.to(), degrees, search, cores);
+        // The accounts before a district have no pair in it, whatever their degrees say.
+        found[tile.index()][ENTRIES] *= Math.min(1, tile.entries(Tile.ALL));
+      });
+    });
     for (int tile = 0; tile < tiles.count(); tile++) {
-      list(tile, Packed.doubles(found.get(tile)));
+      list(tile, found[tile]);
     }
-    tiles.share(codes);
-    tiles.share(within);
-    tiles.share(pairs);
     Parallel.forEach(
         tiles.count(),
         tile -> {
@@ -98,7 +92,6 @@ final class Cores {
       codes[v] = nodes + (2 * (core - 1) - nodes & -isMember) << 1 | isMember;
       nodes += 1 - isMember;
       within[v] = (char) (Magnitudes.brief(factor * search.variance[v - from]) & -isMember);
-      pairs[v] = Magnitudes.brief(degrees.innerPairs(v));
       figures[FIGURES * core + VOLUME] += degrees.of(v);
       figures[FIGURES * core + ENTRIES] += degrees.innerPairs(v);
     }
@@ -135,6 +128,6 @@ final class Cores {
   }
 
   Nodes nodes() {
-    return new Nodes(codes, within, pairs);
+    return new Nodes(codes, within);
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.crosscut.base.Hoist;
@@ -14,9 +13,6 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  * so nothing cancels: a cut of 1e-15 is found as surely as any other.
  */
 final class CutSums {
-  /** A sum keeps 10 bits of its significand, which the order of the ranks' parts does not reach. */
-  private static final long KEPT_BITS = -1L << 42;
-
   private final Layers graph;
   private final Hierarchy hierarchy;
   private final Paths paths;
@@ -34,14 +30,12 @@ final class CutSums {
     this.paths = new Paths(hierarchy, firstLevel);
     this.firstLevel = firstLevel;
     this.levels = hierarchy.levels() - firstLevel;
-    this.nextTile = mineFrom(0);
     // In falling order, all tiles would wait in the heap for the first.
     graph.tiles().rewind();
   }
 
   /**
    * Sums all levels so far and each account's row. Returns the pairs between the last level's sets.
-   * Collective.
    */
   static Pairs begin(Layers graph, Hierarchy hierarchy, RowSums rowSums) {
     CutSums sums = new CutSums(graph, hierarchy, 0);
@@ -60,7 +54,7 @@ final class CutSums {
     });
   }
 
-  /** Sums the later levels from those pairs, and adds up the ranks' parts of all. Collective. */
+  /** Sums the later levels from those pairs. */
   static void finish(Pairs between, Hierarchy hierarchy, int firstLevel) {
     if (between.count() > 0 && firstLevel < hierarchy.levels()) {
       CutSums sums = new CutSums(new Layers(between), hierarchy, firstLevel);
@@ -71,24 +65,13 @@ final class CutSums {
         sums.addInTurn(index, rows);
       });
     }
-    for (int level = 0; level < hierarchy.levels(); level++) {
-      double[] cuts = hierarchy.cuts(level);
-      Slices.sumInPlace(between.tiles().team(), cuts);
-      Arrays.setAll(
-          cuts, s -> Double.longBitsToDouble(Double.doubleToRawLongBits(cuts[s]) & KEPT_BITS));
-    }
-  }
-
-  private int mineFrom(int tile) {
-    while (tile < graph.tiles().count() && !graph.tiles().isMine(tile)) tile++;
-    return tile;
   }
 
   private synchronized void addInTurn(int index, Rows rows) {
     waiting.put(index, rows);
     for (Rows next; (next = waiting.remove(nextTile)) != null; ) {
       next.addToSets();
-      nextTile = mineFrom(nextTile + 1);
+      nextTile++;
     }
   }
 

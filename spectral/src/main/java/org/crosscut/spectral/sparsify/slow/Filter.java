@@ -42,7 +42,6 @@ final class Filter {
     this.panels = new Pool<>(() -> new Panel(largestTile));
   }
 
-  /** Collective. */
   static Modes run(Skeleton skeleton, List<Panel.Term> terms, char[] local, long seed) {
     Filter filter = new Filter(skeleton.pairs());
     Modes modes = filter.smooth(filter.noise(local, seed), terms);
@@ -100,7 +99,6 @@ final class Filter {
     for (Panel.Term term : terms) {
       Modes x = current;
       Modes y = previous;
-      x.share(tiles);
       graph.forEachTile(index ->
           panels.use(panel -> {
             graph.read(index, tile -> panel.add(tile, x));
@@ -109,7 +107,6 @@ final class Filter {
       previous = x;
       current = y;
     }
-    current.share(tiles);
     return current;
   }
 }

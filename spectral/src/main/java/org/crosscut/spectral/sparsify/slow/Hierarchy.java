@@ -3,11 +3,10 @@ package org.crosscut.spectral.sparsify.slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
-import org.crosscut.base.Indices;
 
 /**
- * Nested sets of a share's own accounts, the same at every rank. A set that is a whole component
- * ends there, and its members are in {@link #NONE} at the levels above.
+ * Nested sets of a district's own accounts. A set that is a whole component ends there, and its
+ * members are in {@link #NONE} at the levels above.
  */
 final class Hierarchy {
   /** Each level's first number, which is no set. An account with no pair is in it throughout. */
@@ -56,14 +55,5 @@ final class Hierarchy {
     }
     totals[NONE] = 0;
     return totals;
-  }
-
-  /** Once all sets have ended. An account with no pair counts as one. */
-  int components() {
-    long ended =
-        steps.stream()
-            .mapToLong(step -> Indices.where(step.length, s -> step[s] == NONE).length)
-            .sum();
-    return (int) ended - (levels() - 1);
   }
 }

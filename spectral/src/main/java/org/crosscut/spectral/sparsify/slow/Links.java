@@ -35,11 +35,11 @@ final class Links {
     this.seed = seed;
   }
 
-  /** Collective. */
   static Pairs of(Pairs share, long seed) {
+    Nodes nodes = Nodes.alone(0);
     return share.derive((tile, out) -> {
       if (tile.isOfGhosts()) {
-        add(tile, Nodes.ACCOUNTS, seed, out);
+        add(tile, nodes, seed, out);
       }
     });
   }

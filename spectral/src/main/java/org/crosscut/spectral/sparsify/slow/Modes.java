@@ -1,11 +1,9 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.lang.foreign.MemorySegment;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
-import org.crosscut.graph.pairs.Tiles;
 
 /**
  * {@link #WIDTH} vectors on the own accounts, in {@link Halves}, since a sparse product waits for
@@ -112,10 +110,5 @@ record Modes(int[] rows) {
     return IntStream.range(0, WORDS)
         .map(word -> Halves.of(mean[word], mean[WORDS + word]))
         .toArray();
-  }
-
-  /** Gives every rank the rows that the others wrote. Collective. */
-  void share(Tiles tiles) {
-    tiles.share(MemorySegment.ofArray(rows), WORDS * Integer.BYTES);
   }
 }

@@ -3,34 +3,25 @@ package org.crosscut.spectral.sparsify.slow;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
-import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
- * Where each own account lies in a {@link Quotient}. The arrays are by account, and are empty if
- * each is a node by itself.
+ * Where each own account lies in a {@link Quotient}. The arrays are by account.
  *
- * @param codes its node, above a one for a member of a core
- * @param within the brief of the slow resistance that contracting the cores hides
- * @param pairs the brief of the number of its pairs with other own accounts
+ * @param codes its node, above a one for a member of a core. It is empty if each is a node.
+ * @param within the brief of the slow resistance that its node does not show
  */
-record Nodes(int[] codes, char[] within, char[] pairs) {
-  static final Nodes ACCOUNTS = new Nodes(new int[0], new char[0], new char[0]);
+record Nodes(int[] codes, char[] within) {
+  /** Each is a node by itself. */
+  static Nodes alone(int accounts) {
+    return new Nodes(new int[0], new char[accounts]);
+  }
 
   int of(int account) {
     return codes.length == 0 ? account : codes[account] >>> 1;
   }
 
-  float hidden(int account) {
-    return codes.length == 0 ? 0 : Magnitudes.value(within[account]);
-  }
-
-  /** A loose account's node has its links too. */
-  float pairs(int account, RowSums ofNodes) {
-    if (codes.length == 0) {
-      return ofNodes.pairs(account);
-    }
-    float ofNode = Magnitudes.times(~codes[account] & 1, ofNodes.pairs(of(account)));
-    return Magnitudes.max(ofNode, Magnitudes.value(pairs[account]));
+  boolean isLoose(int account) {
+    return codes.length == 0 || (codes[account] & 1) == 0;
   }
 
   /** Replaces accounts by their codes. */
@@ -49,15 +40,6 @@ record Nodes(int[] codes, char[] within, char[] pairs) {
       for (int i = 0; i < size; i++) {
         accounts[i] = codes[accounts[i]] >>> 1;
       }
-    }
-  }
-
-  /** The briefs of what is {@linkplain #hidden hidden} of some accounts. */
-  void hidden(int size, int[] accounts, int[] into) {
-    if (codes.length == 0) {
-      Arrays.fill(into, 0, size, 0);
-    } else {
-      Columns.lookUp(size, within, accounts, into);
     }
   }
 }

@@ -13,7 +13,7 @@ import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
- * The graph in which slow modes and weak cuts are searched for: a share with its {@link Cores}
+ * The graph in which slow modes and weak cuts are searched for: a district with its {@link Cores}
  * contracted, and {@link Links} in place of its ghosts.
  *
  * @param local by node, the brief of its local resistance
@@ -31,7 +31,6 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
   /** Those of a node. */
   private static final int USUAL_ENTRIES = 16;
 
-  /** Collective. */
   static Quotient of(Pairs share, Degrees degrees, char[] local, long seed) {
     if (share.own() >= Integer.getInteger(LEAST_ACCOUNTS_PROPERTY, LEAST_ACCOUNTS)) {
       Cores cores = new Cores(share, degrees, Hashing.mix(seed, -1));
@@ -39,7 +38,8 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
         return contract(share, cores, local, seed);
       }
     }
-    return new Quotient(new Layers(share, Links.of(share, seed)), Nodes.ACCOUNTS, List.of(), local);
+    return new Quotient(
+        new Layers(share, Links.of(share, seed)), Nodes.alone(share.own()), List.of(), local);
   }
 
   private static Quotient contract(Pairs share, Cores cores, char[] local, long seed) {
@@ -60,9 +60,7 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
         }
       });
       try (PairsBuilder.Writer out = builder.writer()) {
-        cores.all().stream()
-            .filter(core -> tiles.isMine(tiles.tileOf(core.node())))
-            .forEach(core -> out.add(core.node(), core.node() + 1, core.volume() / 2));
+        cores.all().forEach(core -> out.add(core.node(), core.node() + 1, core.volume() / 2));
       }
       return new Quotient(new Layers(builder.build()), nodes, cores.all(), ofNodes);
     }
@@ -101,7 +99,7 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
 
   /**
    * A loose account's current may go on through a core, and so meets some of the resistance that is
-   * hidden there. Collective.
+   * hidden there.
    */
   void passOnHidden() {
     if (cores.isEmpty()) {
@@ -121,7 +119,6 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
             }
           });
     });
-    tiles().share(met);
     cores.forEach(core -> met[core.node()] = 0);
     char[] within = nodes.within();
     Parallel.forRange(

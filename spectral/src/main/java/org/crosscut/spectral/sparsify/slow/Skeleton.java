@@ -1,8 +1,8 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
@@ -34,7 +34,6 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
   private static final int GOLDEN = 0x9e3779b9;
   private static final int HIGHEST_LEVEL = Note.level(Float.MAX_VALUE);
 
-  /** Collective. */
   static Skeleton of(Layers graph, char[] local, long seed) {
     Tiles tiles = graph.tiles();
     char[] omitted = new char[tiles.own()];
@@ -45,14 +44,8 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
           graph.read(index, tile -> Layers.copy(tile, sieve.keepInPlace(tile), out));
           followers[index] = sieve.finish(omitted);
         });
-    try {
-      tiles.share(omitted);
-      byte[][] all = tiles.gather(index -> Packed.of(followers[index])).toArray(byte[][]::new);
-      return new Skeleton(pairs, omitted, Packed.ints(Packed.join(all)));
-    } catch (RuntimeException e) {
-      pairs.close();
-      throw e;
-    }
+    int[] all = Arrays.stream(followers).flatMapToInt(Arrays::stream).toArray();
+    return new Skeleton(pairs, omitted, all);
   }
 
   @Override

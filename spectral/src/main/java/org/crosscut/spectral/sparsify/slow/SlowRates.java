@@ -4,14 +4,14 @@ import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.jspecify.annotations.Nullable;
 
 /** The sampling rates that the slow resistances ask of one tile's pairs. One thread uses it. */
 public final class SlowRates {
-  private final Nodes nodes;
-  private final Modes modes;
-  private final WeakCuts cuts;
+  /** The tile's, unless that has no own account. */
+  private final @Nullable District district;
+
   private final char[] toBulk;
-  private final char[] ofCuts;
   private final float factor;
   private final StandIns standIns;
   private final float[] parts = new float[Modes.WORDS * Tile.CHUNK];
@@ -26,19 +26,9 @@ public final class SlowRates {
   private final int[] ofOther = new int[Tile.CHUNK];
   private final float[] variance = new float[Tile.CHUNK];
 
-  SlowRates(
-      Nodes nodes,
-      Modes modes,
-      WeakCuts cuts,
-      char[] toBulk,
-      char[] ofCuts,
-      float factor,
-      StandIns standIns) {
-    this.nodes = nodes;
-    this.modes = modes;
-    this.cuts = cuts;
+  SlowRates(@Nullable District district, char[] toBulk, float factor, StandIns standIns) {
+    this.district = district;
     this.toBulk = toBulk;
-    this.ofCuts = ofCuts;
     this.factor = factor;
     this.standIns = standIns;
   }
@@ -65,27 +55,50 @@ public final class SlowRates {
 
   private void raiseBetweenAccounts(int size, int[] near, int[] far, float[] rate) {
     flagRemote(size, near, far, rate);
-    int count = Columns.listInPlace(size, places);
-    Columns.lookUp(count, near, places, one);
-    Columns.lookUp(count, far, places, other);
-    raiseToHidden(count, rate);
-    nodes.findInPlace(count, one);
-    nodes.findInPlace(count, other);
-    modes.touch(count, one);
-    modes.variances(count, one, other, variance, parts);
-    raiseListed(count, rate);
+    int listed = Columns.listInPlace(size, places);
+    int count = raiseAcrossBorder(listed, near, far, rate);
+    if (district == null) return;
+    raiseToHidden(count, district.nodes.within(), rate);
+    district.nodes.findInPlace(count, one);
+    district.nodes.findInPlace(count, other);
+    district.modes.touch(count, one);
+    district.modes.variances(count, one, other, variance, parts);
+    raiseListed(count, district.cuts, district.ofCuts, rate);
   }
 
-  private void raiseToHidden(int count, float[] rate) {
-    nodes.hidden(count, one, ofOne);
-    nodes.hidden(count, other, ofOther);
+  /**
+   * A pair with an end outside the district takes the way through the bulk. Leaves the others
+   * listed, with their ends as the district numbers them, and returns how many they are.
+   */
+  private int raiseAcrossBorder(int listed, int[] near, int[] far, float[] rate) {
+    int first = district == null ? 0 : district.from;
+    int last = district == null ? -1 : district.to - 1;
+    int offset = district == null ? 0 : district.offset;
+    int count = 0;
+    Hoist.arrays(near, far, rate, places);
+    for (int i = 0; i < listed; i++) {
+      int at = places[i];
+      int leaves = (near[at] - first | far[at] - first | last - near[at] | last - far[at]) >>> 31;
+      float most = factor * (Magnitudes.value(ofOne[at]) + Magnitudes.value(ofOther[at]));
+      rate[at] = Magnitudes.max(rate[at], Magnitudes.times(leaves, most));
+      places[count] = at;
+      one[count] = near[at] - offset;
+      other[count] = far[at] - offset;
+      count += 1 - leaves;
+    }
+    return count;
+  }
+
+  private void raiseToHidden(int count, char[] hiddenBriefs, float[] rate) {
+    Columns.lookUp(count, hiddenBriefs, one, ofOne);
+    Columns.lookUp(count, hiddenBriefs, other, ofOther);
     for (int i = 0; i < count; i++) {
       float hidden = Magnitudes.value(ofOne[i]) + Magnitudes.value(ofOther[i]);
       rate[places[i]] = Magnitudes.max(rate[places[i]], factor * hidden);
     }
   }
 
-  private void raiseListed(int count, float[] rate) {
+  private void raiseListed(int count, WeakCuts cuts, char[] ofCuts, float[] rate) {
     Columns.lookUp(count, ofCuts, one, ofOne);
     Columns.lookUp(count, ofCuts, other, ofOther);
     int behindCuts = 0;

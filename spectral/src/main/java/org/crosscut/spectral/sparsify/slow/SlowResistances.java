@@ -1,128 +1,147 @@
 package org.crosscut.spectral.sparsify.slow;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a share's effective resistances that many accounts have in common. They are estimates
- * made to err upward, not proven bounds, and are the same at every rank.
+ * made to err upward, not proven bounds.
+ *
+ * <p>Each {@link District} is searched by its own rank, and tells the others two numbers an
+ * account. A pair across the border is rated by its ends' ways to the bulk. See journal/ranges.md.
  */
 public final class SlowResistances {
-  private static final int GRAIN = 1 << 14;
+  private static final int GRAIN = 1 << 16;
+  private static final int OCTAVES = 256;
 
-  private final Nodes nodes;
-  private final Modes modes;
-  private final RowSums rows;
-  private final WeakCuts cuts;
-  private final int components;
+  /** Any part of the pairs across the border gives a bound, so a tile counts about so many. */
+  private static final int ENOUGH_LINKS = 1 << 14;
+
   private final long seed;
   private final char[] local;
 
-  /** By own account, a brief. */
+  // By own account, briefs.
   private final char[] toBulk;
+  private final char[] neighbours;
 
-  /** By node, the brief of the most that a set with it can add to its modes' resistance. */
-  private final char[] ofCuts;
+  /** Those that were searched here. */
+  private final @Nullable District[] districts;
 
-  private SlowResistances(
-      Quotient quotient, Search search, RowSums rows, int accounts, char[] local, long seed) {
-    Hierarchy hierarchy = search.boruvka.hierarchy();
-    this.nodes = quotient.nodes();
-    this.modes = search.modes;
-    this.rows = rows;
-    this.cuts = new WeakCuts(hierarchy, rows, nodes);
-    this.components = hierarchy.components();
+  /** The district with fewer pairs in its bulk. */
+  private int lesser;
+
+  private SlowResistances(Pairs share, char[] local, long seed) {
     this.seed = seed;
     this.local = local;
-    this.ofCuts = new char[rows.briefs().length];
-    this.toBulk = new char[accounts];
-    char[] ofNodes = placeNodes(quotient.local());
-    Parallel.forRange(
-        accounts,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            toBulk[v] = Magnitudes.brief(Magnitudes.value(ofNodes[nodes.of(v)]) + nodes.hidden(v));
-          }
-        });
-  }
-
-  /** Returns the briefs of the nodes' resistances to the bulk. */
-  private char[] placeNodes(char[] localOfNodes) {
-    Parallel.forRange(
-        ofCuts.length,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            ofCuts[v] = Magnitudes.brief(cuts.toBulk(v));
-          }
-        });
-    int[] centre =
-        modes.centre(v ->
-            1.0
-                / (Magnitudes.value(localOfNodes[v])
-                    + Magnitudes.value(ofCuts[v])
-                    + Float.MIN_VALUE));
-    char[] ofNodes = new char[ofCuts.length];
-    Parallel.forRange(
-        ofNodes.length,
-        Tile.CHUNK,
-        (from, to) -> {
-          cuts.touchWorst(from, to);
-          for (int v = from; v < to; v++) {
-            float slowness = cuts.slowness(v);
-            char ofModes = Magnitudes.brief(slowness * modes.variance(v, centre));
-            ofNodes[v] = (char) Math.max(ofCuts[v], ofModes);
-            ofCuts[v] = slowness > WeakCuts.LEAST_SLOWNESS ? (char) Magnitudes.INFINITE : ofCuts[v];
-          }
-        });
-    return ofNodes;
+    this.toBulk = new char[share.own()];
+    this.neighbours = new char[share.own()];
+    this.districts = new District[share.tiles().districts()];
   }
 
   /**
-   * Reads the share three times, and a skeleton of its {@link Quotient} some twenty times.
    * Collective.
    *
    * @param local by own account, the brief of its local resistance
    */
   public static SlowResistances estimate(Pairs share, Degrees degrees, char[] local, long seed) {
-    try (Quotient quotient = Quotient.of(share, degrees, local, Hashing.mix(seed, 0))) {
-      quotient.passOnHidden();
-      Search search = searchSkeleton(share, quotient, seed);
-      Hierarchy hierarchy = search.boruvka.hierarchy();
-      RowSums rows = new RowSums(quotient.tiles().own());
-      int summed = hierarchy.levels();
-      try (Pairs between = CutSums.begin(quotient.graph(), hierarchy, rows);
-          Pairs candidates = new Candidates(share, search.modes).among(between, false)) {
-        search.boruvka.finish(candidates);
-        CutSums.finish(between, hierarchy, summed);
+    SlowResistances slow = new SlowResistances(share, local, seed);
+    slow.search(share, degrees);
+    Tiles tiles = share.tiles();
+    double[] bulks =
+        tiles.sums(
+            2,
+            tile -> slow.describe(tiles, tile, degrees),
+            Shared.of(slow.toBulk),
+            Shared.of(slow.neighbours));
+    slow.lesser = bulks[0] < bulks[1] ? 0 : 1;
+    if (bulks[slow.lesser] > 0) slow.joinBulks(share);
+    return slow;
+  }
+
+  /** Whether this rank has a district that was not searched here. */
+  public boolean lacksDistrict(Tiles tiles) {
+    return IntStream.range(0, districts.length).anyMatch(number -> lacks(tiles, number));
+  }
+
+  private boolean lacks(Tiles tiles, int number) {
+    return districts[number] == null
+        && tiles.hasDistrict(number)
+        && tiles.firstAccount(number) < tiles.firstAccount(number + 1);
+  }
+
+  /** Searches those, and finds what any other rank would. */
+  public void search(Pairs share, Degrees degrees) {
+    for (int number = 0; number < districts.length; number++) {
+      if (lacks(share.tiles(), number)) {
+        districts[number] = new District(share, number, degrees, local, seed + number);
       }
-      quotient.tiles().share(rows.briefs());
-      quotient.countInsides(rows);
-      return new SlowResistances(quotient, search, rows, share.own(), local, Hashing.mix(seed, 3));
     }
   }
 
-  private record Search(Modes modes, Boruvka boruvka) {}
+  /** Returns the tile's entries in the bulk, at its district's place. */
+  private double[] describe(Tiles tiles, int tile, Degrees degrees) {
+    double[] inBulk = new double[2];
+    if (tiles.from(tile) >= tiles.own()) return inBulk;
+    int number = tiles.districtOf(tile);
+    Objects.requireNonNull(districts[number])
+        .describe(tiles.from(tile), tiles.to(tile), degrees, toBulk, neighbours);
+    long entries = 0;
+    for (int v = tiles.from(tile), to = tiles.to(tile); v < to; v++) {
+      entries += neighbours(v) & toBulk[v] - Magnitudes.INFINITE >> 31;
+    }
+    inBulk[number] = entries;
+    return inBulk;
+  }
 
-  private static Search searchSkeleton(Pairs share, Quotient quotient, long seed) {
-    Layers graph = quotient.graph();
-    char[] local = quotient.local();
-    try (Skeleton skeleton = Skeleton.of(graph, local, Hashing.mix(seed, 1))) {
-      var terms = quotient.cores().isEmpty() ? Filter.AMONG_ACCOUNTS : Filter.BESIDE_CORES;
-      Modes modes = Filter.run(skeleton, terms, local, Hashing.mix(seed, 2));
-      Boruvka boruvka =
-          new Boruvka(
-              graph.tiles().own(), quotient.cores().stream().mapToInt(Cores.Core::node).toArray());
-      try (Pairs candidates = new Candidates(share, modes).among(skeleton.pairs(), true)) {
-        boruvka.begin(candidates, skeleton);
+  /**
+   * The larger bulk is the share's, and the other district's ways to it lead through its own. Links
+   * of total weight W whose ends are within t of the bulks join those by at most t + 1/W.
+   */
+  private void joinBulks(Pairs share) {
+    Tiles tiles = share.tiles();
+    double[] byOctave =
+        share.sums(OCTAVES, (tile, into) -> link(tile, tiles.firstAccount(1), into));
+    double least = Double.POSITIVE_INFINITY;
+    double weight = 0;
+    for (int octave = 0; octave < OCTAVES - 2; octave++) {
+      weight += byOctave[octave];
+      least = Math.min(least, Math.scalb(2.0, octave - Float.MAX_EXPONENT) + 1 / weight);
+    }
+    float between = (float) least;
+    int first = tiles.firstAccount(lesser);
+    Parallel.forRange(
+        tiles.firstAccount(lesser + 1) - first,
+        GRAIN,
+        (from, to) -> {
+          for (int v = first + from; v < first + to; v++) {
+            toBulk[v] = Magnitudes.brief(toBulk(v) + between);
+          }
+        });
+  }
+
+  /** A link carries no more than its ends can pass on. */
+  private void link(Tile tile, int border, double[] byOctave) {
+    for (int links = 0;
+        links < ENOUGH_LINKS
+            && tile.from() < border
+            && tile.next(Tile.LATER, border, toBulk.length);
+        links += tile.size()) {
+      for (int i = 0; i < tile.size(); i++) {
+        int u = tile.near[i];
+        int v = tile.far[i];
+        byOctave[Math.getExponent(toBulk(u) + toBulk(v)) + Float.MAX_EXPONENT] +=
+            1 / (1.0 / tile.weight[i] + Magnitudes.value(local[u]) + Magnitudes.value(local[v]));
       }
-      return new Search(modes, boruvka);
     }
   }
 
@@ -141,11 +160,36 @@ public final class SlowResistances {
 
   /** About how many other own accounts this one has a pair or a ghost's link with. */
   public int neighbours(int account) {
-    return (int) nodes.pairs(account, rows);
+    return (int) Magnitudes.value(neighbours[account]);
   }
 
-  public WeakSets weakSets() {
-    return cuts.weakSets();
+  /** Those of both districts, and those that lie in both. All ranks get the same. Collective. */
+  public WeakSets weakSets(Pairs share) {
+    Tiles tiles = share.tiles();
+    Forest all = new Forest();
+    for (int number = 0; number < districts.length; number++) {
+      Forest some = new Forest();
+      District district = districts[number];
+      if (district != null && tiles.hasDistrict(number)) district.addWeakSets(some);
+      all.addAll(some.shared(tiles.team()));
+    }
+    if (districts.length > 1) {
+      int first = tiles.firstAccount(lesser);
+      int end = tiles.firstAccount(lesser + 1);
+      double[] sums =
+          Parallel.sums(
+              end - first, GRAIN, 2, (from, to, into) -> weigh(first + from, first + to, into));
+      new Reunion(share, all).addIfWeak(first, end, sums[0], sums[1]);
+    }
+    return all.weakSets();
+  }
+
+  /** About the volume of some accounts, and their entries. */
+  private void weigh(int from, int to, double[] into) {
+    for (int v = from; v < to; v++) {
+      into[0] += 1 / Magnitudes.value(local[v]);
+      into[1] += neighbours(v);
+    }
   }
 
   /**
@@ -154,11 +198,9 @@ public final class SlowResistances {
    */
   public SlowRates rates(Tile tile, float factor) {
     return new SlowRates(
-        nodes, modes, cuts, toBulk, ofCuts, factor, new StandIns(tile, local, seed));
-  }
-
-  /** Those of the share that have an own account. */
-  int components() {
-    return components;
+        districts[tile.district()],
+        toBulk,
+        factor,
+        new StandIns(tile, local, Hashing.mix(seed, 3)));
   }
 }

@@ -93,7 +93,10 @@ final class WeakCuts {
   private final RowSums rows;
   private final int[] firstSet;
   private final Level[] levels;
-  private final WeakSets weakSets;
+  private final Forest weakSets = new Forest();
+
+  /** By set of the first level, the smallest weak set that holds it. */
+  private final int[] weakSetOf;
 
   /**
    * By set of the first level, the most that it or any set above it has. Its resistance is that
@@ -102,12 +105,12 @@ final class WeakCuts {
   private final Level worst;
 
   /** The hierarchy's last level has no set. */
-  WeakCuts(Hierarchy hierarchy, RowSums rows, Nodes nodes) {
+  WeakCuts(Hierarchy hierarchy, RowSums rows) {
     this.rows = rows;
     this.firstSet = hierarchy.into(0);
     List<Sets> sets = Sets.of(hierarchy, rows);
     this.levels = sets.stream().map(WeakCuts::level).toArray(Level[]::new);
-    this.weakSets = new WeakSets(nodes, firstSet, sets);
+    this.weakSetOf = WeakSets.choose(sets, weakSets);
     Level above = new Level(1);
     for (int level = levels.length - 1; level >= 0; level--) {
       Level most = towardsBulk(sets.get(level), levels[level]);
@@ -166,8 +169,13 @@ final class WeakCuts {
     return (float) (part / cut);
   }
 
-  WeakSets weakSets() {
+  /** With no members. */
+  Forest weakSets() {
     return weakSets;
+  }
+
+  int weakSetOf(int v) {
+    return weakSetOf[firstSet[v]];
   }
 
   /** {@linkplain Touch Touches} the lowest sets of some accounts. The last array is scratch. */

@@ -15,11 +15,18 @@ import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.ExactRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants faults in a share that is too large to be searched as a whole by default. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class MeasurementTest {
+  @Parameter int districts;
+
   private static final int VERTICES = 80_000;
   private static final int COMMUNITY = 2_000;
   private static final int BAD = 12_345;
@@ -47,7 +54,7 @@ class MeasurementTest {
   @ParameterizedTest
   @EnumSource
   void aFaultIsFoundAtItsTrueSize(Fault fault) {
-    Planted planted = Planted.of(VERTICES, EDGES, fault::factor);
+    Planted planted = Planted.of(districts, VERTICES, EDGES, fault::factor);
     Random random = new Random(2);
     double truth = fault == Fault.HEAVY_PAIR ? 0.5 : planted.probe(_ -> random.nextGaussian(), 150);
     assertTrue(truth > Planted.LIMIT && truth < 0.6, "the planted error is " + truth);
@@ -61,7 +68,8 @@ class MeasurementTest {
       ring.add(i % VERTICES, (i + (int) Math.pow(3, i / VERTICES)) % VERTICES, 1);
     }
     Planted planted =
-        Planted.of(VERTICES, ring, (low, high) -> low % 400 == 0 || high % 400 == 0 ? 1.5f : 1);
+        Planted.of(
+            districts, VERTICES, ring, (low, high) -> low % 400 == 0 || high % 400 == 0 ? 1.5f : 1);
     int[][] suspects =
         planted.compare(Team.SOLO, both -> Stars.of(both, Diagonal.of(both), 0.44f).suspects());
     assertEquals(24, suspects[1].length);
@@ -79,7 +87,7 @@ class MeasurementTest {
       edges.add(random.nextInt(own), own + i / 4, 1);
     }
     EdgeList kept = Planted.reweighted(edges, (_, high) -> high == BAD ? 0 : 1);
-    Planted planted = new Planted(own, 6 * own, edges, kept, 4);
+    Planted planted = new Planted(districts, own, 6 * own, edges, kept, 4);
     Measurement measurement = planted.measure();
     assertEquals(0.5, measurement.error(0), 0.002);
     assertTrue(measurement.raises(0).of(BAD) > 1);
@@ -96,7 +104,10 @@ class MeasurementTest {
     }
     Planted planted =
         Planted.of(
-            vertices, edges, (low, high) -> 0.5f + (float) Hashing.unit(Hashing.mix(1, low, high)));
+            districts,
+            vertices,
+            edges,
+            (low, high) -> 0.5f + (float) Hashing.unit(Hashing.mix(1, low, high)));
     ExactRange range =
         planted.compare(
             Team.SOLO, both -> ExactRange.of(graphOf(both.exact()), graphOf(both.kept())));
@@ -120,6 +131,7 @@ class MeasurementTest {
     }
     Planted planted =
         Planted.of(
+            districts,
             vertices,
             edges,
             (low, high) ->
@@ -135,7 +147,8 @@ class MeasurementTest {
   void aSampleThatIsNoSubgraphIsNotMeasured() {
     EdgeList exact = new EdgeList(new int[] {0, 1}, new int[] {1, 2}, new float[] {1, 1}, 2);
     EdgeList kept = new EdgeList(new int[] {0, 0}, new int[] {1, 2}, new float[] {1, 1}, 2);
-    assertThrows(IllegalStateException.class, new Planted(3, 3, exact, kept, 0)::measure);
+    assertThrows(
+        IllegalStateException.class, new Planted(districts, 3, 3, exact, kept, 0)::measure);
   }
 
   private static EdgeList communities() {

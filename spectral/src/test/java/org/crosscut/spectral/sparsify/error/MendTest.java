@@ -16,10 +16,16 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class MendTest {
+  @Parameter int districts;
+
   private static final int VERTICES = 80_000;
   private static final int COMMUNITY = 2_000;
   private static final int BAD = 12_345;
@@ -34,7 +40,10 @@ class MendTest {
   void twoFaultsOfAnySizeAreMendedAtAFewPairsByAnyTeam(float factor) {
     Planted planted =
         Planted.of(
-            VERTICES, EDGES, (low, high) -> isBad(low, high) ? factor : noise(low, high, 0.1f));
+            districts,
+            VERTICES,
+            EDGES,
+            (low, high) -> isBad(low, high) ? factor : noise(low, high, 0.1f));
     Outcome alone = mend(planted, Team.SOLO);
     assertEquals(List.of(alone, alone, alone), LocalTeams.run(3, team -> mend(planted, team)));
     assertTrue(alone.error < 0.98 * Planted.LIMIT && alone.pairs < 50, alone.toString());
@@ -47,6 +56,7 @@ class MendTest {
   void manyFaultsAreAllMended() {
     Planted planted =
         Planted.of(
+            districts,
             VERTICES,
             EDGES,
             (low, high) -> low % 2_000 == 7 || high % 2_000 == 7 ? 1.55f : noise(low, high, 0.1f));
@@ -64,7 +74,7 @@ class MendTest {
       edges.add(random.nextInt(own), own + i / 4, 1);
     }
     EdgeList kept = Planted.reweighted(edges, (_, high) -> high == BAD ? 2.2f : 1);
-    Outcome outcome = mend(new Planted(own, 6 * own, edges, kept, 4), Team.SOLO);
+    Outcome outcome = mend(new Planted(districts, own, 6 * own, edges, kept, 4), Team.SOLO);
     assertTrue(outcome.error <= Planted.LIMIT && outcome.pairs <= 4, outcome.toString());
   }
 
@@ -73,6 +83,7 @@ class MendTest {
   void aMendHidesNoFaultThatIsSpreadOut() {
     Planted planted =
         Planted.of(
+            districts,
             VERTICES,
             EDGES,
             (low, high) -> isBad(low, high) ? 2 : noise(low, high, high < COMMUNITY ? 0.7f : 0.3f));
@@ -90,7 +101,7 @@ class MendTest {
 
   @Test
   void aSpreadFaultIsLeftToAnotherDraw() {
-    Planted planted = Planted.of(VERTICES, EDGES, (low, high) -> noise(low, high, 0.7f));
+    Planted planted = Planted.of(districts, VERTICES, EDGES, (low, high) -> noise(low, high, 0.7f));
     assertFalse(planted.compare(Team.SOLO, planted::mend).passed());
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.error;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ import org.crosscut.spectral.sparsify.slow.Shares;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /** A share, and a sample of it with a fault. The ghosts have one ground. */
-record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double ground) {
+record Planted(int districts, int own, int vertices, EdgeList exact, EdgeList kept, double ground) {
   static final double LIMIT = 0.44;
 
   /** What a pair's weight is multiplied by. */
@@ -25,8 +26,8 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
   }
 
   /** With no ghost. */
-  static Planted of(int vertices, EdgeList exact, Factor factor) {
-    return new Planted(vertices, vertices, exact, reweighted(exact, factor), 0);
+  static Planted of(int districts, int vertices, EdgeList exact, Factor factor) {
+    return new Planted(districts, vertices, vertices, exact, reweighted(exact, factor), 0);
   }
 
   static EdgeList reweighted(EdgeList exact, Factor factor) {
@@ -40,16 +41,20 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
   }
 
   <T> T compare(Team team, Function<Comparison, T> body) {
-    try (Pairs share = Shares.of(team, own, vertices, exact);
+    try (Pairs share =
+            districts == 1
+                ? Shares.of(team, own, vertices, exact)
+                : Shares.divided(team, own, vertices, exact);
         Pairs sample = Shares.beside(share, kept)) {
       return body.apply(new Comparison(share, sample, v -> v < own ? 0 : ground));
     }
   }
 
-  /** Also checks that every rank of a team measures and blames the same. */
+  /** Also checks that the ranks of two districts measure and blame the same. */
   Measurement measure() {
     Measurement alone = measure(Team.SOLO);
-    for (Measurement shared : LocalTeams.run(3, this::measure)) {
+    for (Measurement shared :
+        districts == 1 ? List.<Measurement>of() : LocalTeams.run(2, this::measure)) {
       assertEquals(alone.error(0), shared.error(0));
       assertEquals(alone.error(1), shared.error(1));
       assertArrayEquals(raised(alone), raised(shared));

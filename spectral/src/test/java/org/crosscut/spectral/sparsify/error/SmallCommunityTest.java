@@ -11,14 +11,21 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.graph.EdgeList;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Spreads a fault over one small community of a large share. Its members lie on all ranks, their
  * degrees are right, and a hundred other vertices have worse stars.
  */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class SmallCommunityTest {
+  @Parameter int districts;
+
   private static final int VERTICES = 80_000;
   private static final int MEMBERS = 80;
   private static final int SPACING = VERTICES / MEMBERS;
@@ -50,7 +57,7 @@ class SmallCommunityTest {
   @ParameterizedTest
   @EnumSource
   void theFaultIsFoundAndBlamed(Fault fault) {
-    Planted planted = new Planted(VERTICES, VERTICES, new EdgeList(), new EdgeList(), 0);
+    Planted planted = new Planted(districts, VERTICES, VERTICES, new EdgeList(), new EdgeList(), 0);
     addRest(planted.exact(), planted.kept());
     addCommunity(fault, planted.exact(), planted.kept());
     Random random = new Random(2);

@@ -38,7 +38,7 @@ class CoresTest {
       assertTrue(cores.firstNodes()[3] < 0.15 * share.own(), cores.firstNodes()[3] + " nodes");
       SlowResistances slow = estimate(share);
       Degrees degrees = Degrees.of(share);
-      assertEquals(1, slow.components());
+      assertTrue(IntStream.range(0, share.own()).allMatch(v -> Float.isFinite(slow.toBulk(v))));
       int remote = Indices.where(share.own(), v -> slow.toBulk(v) * degrees.of(v) > 0.1).length;
       assertTrue(remote < 0.1 * share.own(), remote + " are remote");
     }
@@ -116,7 +116,7 @@ class CoresTest {
     addBank(3);
     Function<Team, double[]> search =
         team -> {
-          try (Pairs share = share(team, 3 * TILE, 4 * TILE)) {
+          try (Pairs share = Shares.divided(team, 3 * TILE, 4 * TILE, TILE, edges)) {
             SlowResistances slow = estimate(share);
             return IntStream.range(0, 2 * share.own())
                 .mapToDouble(i -> i % 2 == 0 ? slow.toBulk(i / 2) : slow.neighbours(i / 2))

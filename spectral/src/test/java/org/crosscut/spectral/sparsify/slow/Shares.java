@@ -1,10 +1,12 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /** Small shares for tests. */
@@ -15,6 +17,26 @@ public final class Shares {
   public static Pairs of(Team team, int own, int vertices, EdgeList edges) {
     return Graphs.pairsOf(
         team, own, vertices, vertices / 12 + 1, team.rank() == 0 ? List.of(edges) : List.of());
+  }
+
+  /** The same in two districts. */
+  public static Pairs divided(Team team, int own, int vertices, EdgeList edges) {
+    return divided(team, own, vertices, vertices / 12 + 1, edges);
+  }
+
+  /** The border halves the own tiles, and ghosts' tiles are in either district by turns. */
+  public static Pairs divided(Team team, int own, int vertices, int tileSize, EdgeList edges) {
+    int[] starts =
+        IntStream.rangeClosed(0, vertices)
+            .filter(v -> v % tileSize == 0 || v == own || v == vertices)
+            .toArray();
+    int ownTiles = Math.ceilDiv(own, tileSize);
+    byte[] district = new byte[starts.length - 1];
+    for (int tile = 0; tile < district.length; tile++) {
+      district[tile] = (byte) (tile < ownTiles ? 2 * tile / ownTiles : tile % 2);
+    }
+    return Graphs.pairsOf(
+        new Tiles(team, own, starts, district), team.rank() == 0 ? List.of(edges) : List.of());
   }
 
   /** Other pairs on the same tiles. Collective. */

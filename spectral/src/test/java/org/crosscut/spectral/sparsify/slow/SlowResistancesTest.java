@@ -42,7 +42,7 @@ class SlowResistancesTest {
     }
     try (Pairs share = Shares.of(Team.SOLO, accounts, accounts, edges)) {
       SlowResistances slow = estimate(share, edges);
-      WeakSets sets = slow.weakSets();
+      WeakSets sets = slow.weakSets(share);
       double[] cut = new double[sets.count()];
       for (int i = 0; i < edges.size(); i++) {
         int both = common(sets, edges.from()[i], edges.to()[i]);
@@ -154,7 +154,6 @@ class SlowResistancesTest {
     edges.add(own - 1, own, 5);
     try (Pairs share = Shares.of(Team.SOLO, own, own + 1, edges)) {
       SlowResistances slow = estimate(share, edges);
-      assertEquals(3, slow.components());
       for (int v = 0; v < own; v++) {
         assertEquals(v >= GROUP && v < own - 1, Float.isFinite(slow.toBulk(v)), "account " + v);
       }
@@ -168,7 +167,7 @@ class SlowResistancesTest {
       EdgeList edges = sparse(3000, 9000, 15_000, 6 * seed, new Random(seed));
       Function<Team, double[]> search =
           team -> {
-            try (Pairs share = Shares.of(team, 3000, 9000, edges)) {
+            try (Pairs share = Shares.divided(team, 3000, 9000, edges)) {
               SlowResistances slow = estimate(share, edges);
               return Stream.of(
                       IntStream.range(0, share.own()).mapToDouble(slow::toBulk),
@@ -242,9 +241,9 @@ class SlowResistancesTest {
   }
 
   private static EdgeList bridges(Team team, int own, int vertices, EdgeList edges, EdgeList kept) {
-    try (Pairs share = Shares.of(team, own, vertices, edges);
+    try (Pairs share = Shares.divided(team, own, vertices, edges);
         Pairs sample = Shares.beside(share, kept)) {
-      return Bridges.find(share, List.of(sample), estimate(share, edges));
+      return Bridges.find(share, List.of(sample));
     }
   }
 

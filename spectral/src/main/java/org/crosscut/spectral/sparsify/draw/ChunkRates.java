@@ -17,7 +17,7 @@ import org.crosscut.spectral.sparsify.slow.SlowRates;
  * <p>A rate is what the {@link Ends} or the slow resistance ask, and for a boundary edge at most
  * what the route through both banks' bases does. It may be infinite.
  */
-final class Rates {
+final class ChunkRates {
   /** The rates without the edges' own slow resistances. Both tiles of a pair get the same bits. */
   final float[] local = new float[Tile.CHUNK];
 
@@ -48,7 +48,7 @@ final class Rates {
   private final Budget budget;
   private final Tile tile;
 
-  Rates(Ends ends, Tile tile) {
+  ChunkRates(Ends ends, Tile tile) {
     this.ends = ends;
     this.budget = ends.budget();
     this.tile = tile;
