@@ -1,6 +1,7 @@
 package org.crosscut.bsp;
 
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 
@@ -53,8 +54,20 @@ public final class Remote {
 
   /** The owners' values, in the order of the id list. */
   public int[] fetch(int[] owned) {
+    return placed(send(served, owned));
+  }
+
+  /** The same where they are in no array. Several threads call the function. */
+  public int[] fetch(IntUnaryOperator ofOwned) {
+    int[][] picked = new int[served.length][];
+    Parallel.forEach(
+        served.length, rank -> picked[rank] = IntStream.of(served[rank]).map(ofOwned).toArray());
+    return placed(Collectives.exchange(team, picked));
+  }
+
+  private int[] placed(int[][] arrived) {
     int[] values = new int[count];
-    place(send(served, owned), places, values);
+    place(arrived, places, values);
     return values;
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -28,6 +29,8 @@ final class Ballot {
   private static final int OFFSET = -Regions.FREE;
 
   private static final int WORDS_A_TASK = 64;
+  private static final int WORDS_A_PAGE = Graph.PAGE_ROWS / Long.SIZE;
+  private static final int PAGES_A_TASK = 8;
   private static final float ROUNDING_SLACK = 1.01f;
 
   private final Graph graph;
@@ -43,20 +46,20 @@ final class Ballot {
   private final long[] unsettled;
   private final long[] moving;
 
-  /** By owned vertex, its new region if it is moving. */
-  private final int[] choice;
+  /** By page of rows, the new regions of those that are moving, in their order. */
+  private final IntArrayList[] choices;
 
   private final Queue<Teller> tellers = new ConcurrentLinkedQueue<>();
 
+  private double negligible;
   private float quorum;
   private boolean together;
 
   /**
-   * @param choice scratch space by owned vertex
    * @param closed labels below this get no votes
    * @param regions all labels are below this
    */
-  Ballot(Graph graph, int[] label, int[] choice, int closed, int regions, double firmShare) {
+  Ballot(Graph graph, int[] label, int closed, int regions, double firmShare) {
     this.firmShare = (float) firmShare;
     this.graph = graph;
     this.label = label;
@@ -67,7 +70,8 @@ final class Ballot {
     this.free = Marks.between(label, graph.owned(), Regions.FREE, Regions.FREE);
     this.unsettled = Marks.between(label, graph.owned(), closed, Integer.MAX_VALUE);
     this.moving = new long[free.length];
-    this.choice = choice;
+    this.choices = new IntArrayList[Math.ceilDiv(graph.owned(), Graph.PAGE_ROWS)];
+    Arrays.setAll(choices, _ -> new IntArrayList(0));
   }
 
   /** Sets the factor on each open region's votes, which is 1 at first and never more. */
@@ -88,6 +92,14 @@ final class Ballot {
   /** Nearly all will stay, so the next poll asks both halves: it then reads the rows in order. */
   void expectCalm() {
     together = true;
+  }
+
+  /**
+   * From now on, those that have a region stop voting once fewer than so many on all ranks are
+   * unsettled. A lone row costs as much to read as twenty in a run, and refinement follows.
+   */
+  void neglect(double vertices) {
+    negligible = vertices;
   }
 
   /** The owned vertices that have a region and vote no more. */
@@ -117,11 +129,10 @@ final class Ballot {
    */
   long[] poll(long seed, int turn, boolean everyone) {
     long salt = Hashing.mix(seed, turn / TURNS_A_SWEEP, graph.first());
-    long[] due =
-        together ? unsettled : Marks.halfInRuns(unsettled, graph, salt, turn % TURNS_A_SWEEP);
+    long[] voters = everyone ? freeAndDue(salt, turn % TURNS_A_SWEEP) : free;
     together = false;
-    long[] voters = everyone ? Marks.union(free, due) : free;
     Arrays.fill(moving, 0);
+    Arrays.stream(choices).forEach(IntArrayList::clear);
     Neighbours.forEach(
         graph,
         voters,
@@ -131,6 +142,10 @@ final class Ballot {
           tellers.add(teller);
         });
     return Collectives.sum(graph.team(), collectChanges());
+  }
+
+  private long[] freeAndDue(long salt, int side) {
+    return Marks.union(free, together ? unsettled : Marks.halfInRuns(unsettled, graph, salt, side));
   }
 
   private long[] collectChanges() {
@@ -153,22 +168,27 @@ final class Ballot {
   /** Makes the moves of the last poll. Collective. */
   void apply() {
     Parallel.forRange(
-        moving.length,
-        WORDS_A_TASK * Long.SIZE / 8,
+        choices.length,
+        PAGES_A_TASK,
         (from, to) -> {
-          for (int word = from; word < to; word++) {
-            move(word);
+          for (int page = from; page < to; page++) {
+            move(page);
           }
         });
     graph.refreshChanged(label, moving);
+    if (negligible > 0 && Collectives.sum(graph.team(), Marks.count(unsettled)) < negligible) {
+      Arrays.fill(unsettled, 0);
+    }
   }
 
-  private void move(int word) {
-    for (long bits = moving[word]; bits != 0; bits &= bits - 1) {
-      int v = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-      label[v] = choice[v];
+  private void move(int page) {
+    IntArrayList choice = choices[page];
+    for (int word = page * WORDS_A_PAGE, next = 0; next < choice.size(); word++) {
+      for (long bits = moving[word]; bits != 0; bits &= bits - 1) {
+        label[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = choice.getInt(next++);
+      }
+      free[word] &= ~moving[word];
     }
-    free[word] &= ~moving[word];
   }
 
   /** One thread's scratch space. Its arrays by region are indexed like {@link #appeal}. */
@@ -178,12 +198,14 @@ final class Ballot {
     /** A region's votes as a float, above the stamp of the voter who cast them: never cleared. */
     private final long[] votes = new long[OFFSET + regions];
 
+    private final int[] chosen = new int[Long.SIZE + 1];
     private int stamp;
+    private int choice;
 
     /** Whether {@link #staysFirm} is worth trying. It changes no outcome. */
     private boolean manyAreFirm;
 
-    /** A batch has all voters of its words. */
+    /** A batch has all voters of its words, and one thread all batches of a page, in order. */
     void count(Neighbours rows, long salt) {
       int[] heard = rows.lookUp(label);
       for (int i = 0; i < rows.count(); ) {
@@ -200,6 +222,7 @@ final class Ballot {
       long hash = Hashing.mix(~salt, word);
       long moves = 0;
       long firm = 0;
+      int moved = 0;
       long probing = quorum > 0 ? ~free[word] : -1;
       int i = first;
       for (; i < rows.count() && voter[i] >>> 6 == word; i++) {
@@ -212,9 +235,11 @@ final class Ballot {
         int outcome =
             vote(v, heard, weight, start[i], start[i + 1], (int) Long.rotateLeft(hash, v));
 
-        int differs = choice[v] == label[v] ? 0 : 1;
+        int differs = choice == label[v] ? 0 : 1;
         change[OFFSET + label[v]] -= differs;
-        change[OFFSET + choice[v]] += differs;
+        change[OFFSET + choice] += differs;
+        chosen[moved] = choice;
+        moved += differs;
         moves |= (long) differs << v;
         firm |= (long) outcome << v & ~(moves & probing);
       }
@@ -222,6 +247,8 @@ final class Ballot {
       manyAreFirm = 2 * Long.bitCount(firm) > i - first;
       change[OFFSET + regions] += Long.bitCount(moves);
       moving[word] = moves;
+      IntArrayList ofPage = choices[word / WORDS_A_PAGE];
+      ofPage.addElements(ofPage.size(), chosen, 0, moved);
       return i;
     }
 
@@ -269,7 +296,7 @@ final class Ballot {
         best += behind & ~(behind >> 63);
       }
       if (best >>> Integer.SIZE == 0) {
-        choice[v] = label[v];
+        choice = label[v];
         return 0;
       }
       int winner = (int) best ^ hash;
@@ -278,7 +305,7 @@ final class Ballot {
           quorum > 0
               && won < quorum * (all - votesFor(OFFSET + Regions.OUT))
               && votesFor(OFFSET + Regions.FREE) > 0;
-      choice[v] = tooFew && label[v] == Regions.FREE ? Regions.FREE : winner - OFFSET;
+      choice = tooFew && label[v] == Regions.FREE ? Regions.FREE : winner - OFFSET;
       return won >= firmShare * all ? 1 : 0;
     }
 

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
@@ -70,9 +71,8 @@ record Core(
 
   /** The owned vertices that are in a ring, or in a tree that hangs on one. Collective. */
   int[] ringsWithTrees() {
-    int[] inRing = new int[graph.owned()];
-    Arrays.stream(inRings).forEach(v -> inRing[v] = 1);
-    int[] onRing = trees.anchors().fetch(inRing);
+    long[] inRing = Marks.of(graph.owned(), inRings);
+    int[] onRing = trees.anchors().fetch(v -> Marks.has(inRing, v) ? 1 : 0);
     return Tables.join(
         List.of(
             inRings,
@@ -81,19 +81,24 @@ record Core(
 
   /** Gives each owned vertex its ring, {@link Regions#FREE} or {@link Regions#OUT}. */
   void labelOwned(int[] label) {
-    Arrays.fill(label, 0, graph.owned(), Regions.FREE);
+    setFree(label, 0, graph.owned());
     Marks.forEach(Marks.others(free, graph.owned()), v -> label[v] = Regions.OUT);
     for (int i = 0; i < inRings.length; i++) {
       label[inRings[i]] = ringOf[i];
     }
   }
 
-  /** The same by slot, in a new array. Collective. */
-  int[] labels() {
-    int[] label = new int[graph.slots()];
+  private static void setFree(int[] label, int first, int end) {
+    Parallel.forRange(
+        end - first,
+        Graph.PAGE_ROWS * Long.SIZE,
+        (from, to) -> Arrays.fill(label, first + from, first + to, Regions.FREE));
+  }
+
+  /** The same for all slots. Collective. */
+  void labelSlots(int[] label) {
     labelOwned(label);
-    Arrays.fill(label, graph.owned(), label.length, Regions.FREE);
+    setFree(label, graph.owned(), label.length);
     graph.refreshChanged(label, Marks.others(free, graph.owned()));
-    return label;
   }
 }

@@ -3,7 +3,6 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
@@ -37,9 +36,6 @@ final class Cover {
 
   /** By open region, its vertices on all ranks. */
   private long[] size;
-
-  /** For all ballots: one thread would zero a new one while the others wait. */
-  private int[] choice = new int[0];
 
   private boolean sparse;
   private int turn;
@@ -165,8 +161,12 @@ final class Cover {
 
   /** A ballot among the regions from {@code first} on. */
   Ballot ballot(int first) {
-    choice = IntArrays.ensureCapacity(choice, graph.owned(), 0);
-    return new Ballot(graph, label, choice, first, count(), tuning.firmShare());
+    return ballot(graph, first);
+  }
+
+  /** The same with other weights on the edges. */
+  Ballot ballot(Graph weights, int first) {
+    return new Ballot(weights, label, first, count(), tuning.firmShare());
   }
 
   void vote(Ballot ballot, Series series) {

@@ -30,12 +30,15 @@ import org.crosscut.spectral.tuning.Tuning;
  * Search} go on from those. All methods are collective.
  */
 record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progress progress) {
-  /** From the communities that tiles show, and regions that grow around random seeds. */
-  Draft fromSeeds(HeadStart tiles, long seed) {
+  /**
+   * From the communities that tiles show, and regions that grow around random seeds. Most graphs
+   * need no other draft, so this one keeps the given array by slot.
+   */
+  Draft fromSeeds(HeadStart tiles, int[] label, long seed) {
     progress.stage("regions");
     return aggregated(
-            regions -> regions.growFrom(tiles), all -> all.purifyOrSettle(this::voters), seed)
-        .search(goal(k, WHOLE), this::byEigenvectors);
+            label, all -> all.growFrom(tiles), all -> all.purifyOrSettle(this::voters), seed)
+        .search(goal(k, WHOLE), this::byEigenvectors, true);
   }
 
   /**
@@ -49,10 +52,11 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     int cells = tuning.cellsACluster() * k;
     Level level =
         aggregated(
+            new int[graph.slots()],
             regions -> regions.growFrom(free -> Cells.of(votes.graph(), free, k, cells, seed)),
             Regions::purify,
             seed);
-    return level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node));
+    return level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node), false);
   }
 
   Drafts with(Core other) {
@@ -72,7 +76,9 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   /** A draft's communities by slot, in a new array. */
   int[] spread(Draft draft) {
     int[] label = Arrays.copyOf(draft.community(), graph.slots());
-    graph.refresh(label);
+    if (!draft.hasHalo()) {
+      graph.refresh(label);
+    }
     return label;
   }
 
@@ -253,8 +259,9 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     return new Goal(clusters, votes.noiseRetention(), cut, tuning);
   }
 
-  private Level aggregated(Consumer<Regions> growth, Consumer<Regions> purifying, long seed) {
-    int[] label = core.labels();
+  private Level aggregated(
+      int[] label, Consumer<Regions> growth, Consumer<Regions> purifying, long seed) {
+    core.labelSlots(label);
     Regions regions = regions(votes.graph(), label, core, k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
@@ -304,7 +311,8 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
       }
     }
     long[] first = Collectives.reduce(graph.team(), own, Math::max);
-    return level(label, regions).search(goal, _ -> Vertices.map(first.length, v -> (int) first[v]));
+    return level(label, regions)
+        .search(goal, _ -> Vertices.map(first.length, v -> (int) first[v]), false);
   }
 
   private Level level(int[] label, Regions regions) {
@@ -323,17 +331,17 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   /** Aggregates, which rank 0 holds, and the one of each slot. The first few are rings. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Level(Graph graph, int[] node, int rings, Aggregates byVotes, Aggregates byMoney) {
-    Draft search(Goal goal, Function<Aggregates, int[]> first) {
+    Draft search(Goal goal, Function<Aggregates, int[]> first, boolean keepsHalo) {
       Team team = graph.team();
       Search.Found found =
           team.rank() > 0
               ? Search.Found.ELSEWHERE
               : Search.run(byVotes.layer(), byMoney.layer(), rings, first.apply(byVotes), goal);
       int[] ofNode = Collectives.broadcast(team, found.label());
-      int[] community = new int[graph.owned()];
+      int[] community = keepsHalo ? node : new int[graph.owned()];
       Vertices.relabel(node, ofNode, community);
       return new Draft(
-          community, Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
+          community, keepsHalo, Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Collectives;
@@ -108,9 +109,11 @@ public final class Multilevel implements AutoCloseable {
       Tuning tuning,
       Progress progress) {
     progress.stage("trees and rings");
-    try (Multilevel method =
-        new Multilevel(graph, survey, islands, k, seed, tuning, Effort.DEFAULT, progress)) {
-      return method.cluster(tiles);
+    // One thread clears a new array, which takes about a second a gigabyte on fresh pages.
+    try (Aside<int[]> label = new Aside<>("labels", () -> new int[graph.slots()]);
+        Multilevel method =
+            new Multilevel(graph, survey, islands, k, seed, tuning, Effort.DEFAULT, progress)) {
+      return method.cluster(tiles, label.await());
     }
   }
 
@@ -133,8 +136,8 @@ public final class Multilevel implements AutoCloseable {
     plain.votes().graph().close();
   }
 
-  private Outcome cluster(HeadStart tiles) {
-    Entry seeded = new Entry(plain, plain.fromSeeds(tiles, seed), false);
+  private Outcome cluster(HeadStart tiles, int[] bySlot) {
+    Entry seeded = new Entry(plain, plain.fromSeeds(tiles, bySlot, seed), false);
     Search.Verdict first = seeded.draft().verdict();
     boolean isInDoubt = isInDoubt(seeded);
     if (!isInDoubt && first.unclear() + first.neighbours() > tolerated) {
@@ -311,11 +314,12 @@ public final class Multilevel implements AutoCloseable {
     return 2 * tried > all || trial.test(chosen);
   }
 
-  /** By slot: exactly k non-empty clusters, and -1 on islands. */
+  /** By slot: exactly k non-empty clusters, and -1 on islands. It uses the draft up. */
   private int[] finished(Entry entry) {
     Drafts drafts = entry.drafts();
     drafts.progress().stage("refine");
-    int[] label = drafts.spread(entry.draft());
+    int[] label =
+        entry.draft().hasHalo() ? entry.draft().community() : drafts.spread(entry.draft());
     Optional<ChainLabels> chains =
         Chains.of(graph, drafts.votes().inChain(), tuning)
             .map(found -> new ChainLabels(found, drafts.votes(), k, tuning));

@@ -136,9 +136,10 @@ final class Regions {
     if (found > 0) {
       cover.adopt(closed + found);
       // A community that no tile has found must stay free, and not scatter over those found.
-      Ballot ballot = cover.ballot(closed);
+      Ballot ballot = cover.ballot(money.derived(TileGraph::weigh), closed);
       ballot.demand(Tile.QUORUM);
       ballot.expectCalm();
+      ballot.neglect(CALM_JOINING * vertices);
       ballot.excuse(firm);
       cover.vote(ballot, new Series(JOINING_SWEEPS, CALM_JOINING * vertices, 0));
       firm = ballot.firm();

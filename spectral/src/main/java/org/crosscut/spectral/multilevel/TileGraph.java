@@ -131,11 +131,21 @@ final class TileGraph {
     return USUAL_VOTE / (float) Math.sqrt(Math.sqrt(median));
   }
 
-  private static void toVotes(float[] weight, int size, float scale, int[] vote) {
-    Hoist.arrays(weight, vote);
+  /** A {@link Graph.Weigher} that gives such votes, and needs nothing of distant neighbours. */
+  static void weigh(Rows rows, int[] vertex, int count, float[] scratch) {
+    toVotes(rows.weight(), rows.size(), 1);
+  }
+
+  private static void toVotes(float[] weight, int size, float scale) {
+    Hoist.arrays(weight, weight);
     for (int e = 0; e < size; e++) {
       weight[e] = scale * (float) Math.sqrt((float) Math.sqrt(weight[e]));
     }
+  }
+
+  private static void toVotes(float[] weight, int size, float scale, int[] vote) {
+    Hoist.arrays(weight, vote);
+    toVotes(weight, size, scale);
     for (int e = 0; e < size; e++) {
       vote[e] = (int) weight[e];
     }

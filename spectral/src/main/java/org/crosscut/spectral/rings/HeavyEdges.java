@@ -66,11 +66,13 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
    * @param allowed marks the owned vertices that may be ends
    */
   public static HeavyEdges gatherLinked(Graph graph, long[] allowed, Test test) {
-    // By slot: 0 for a vertex that is no end, 1 for one that needs a linked partner, else 2.
-    byte[] heavy = new byte[graph.slots()];
+    long[] ownLinked = Marks.none(graph.owned());
     int[] found =
-        Neighbours.collect(graph, allowed, (rows, list) -> listEnds(rows, test, heavy, list));
-    graph.refreshChanged(heavy, Marks.filter(allowed, v -> heavy[v] > 0));
+        Neighbours.collect(graph, allowed, (rows, list) -> listEnds(rows, test, ownLinked, list));
+    long[] ownEnds = Marks.none(graph.owned());
+    IntStream.range(0, found.length / 3).forEach(i -> Marks.set(ownEnds, found[3 * i]));
+    long[] isEnd = graph.withHalo(ownEnds);
+    long[] linked = graph.withHalo(ownLinked);
     IntArrayList ends = new IntArrayList();
 
     IntArrayList triples = new IntArrayList();
@@ -78,7 +80,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
     for (int i = 0; i < found.length; i += 3) {
       int v = found[i];
       int u = found[i + 1];
-      if (heavy[v] * heavy[u] > 1) {
+      if (Marks.has(isEnd, u) && (Marks.has(linked, v) || Marks.has(linked, u))) {
         if (ends.isEmpty() || ends.topInt() != graph.globalId(v)) {
           ends.add(graph.globalId(v));
         }
@@ -97,8 +99,12 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
         betweenPlaces(ids, Collectives.gather(team, triples.toIntArray())));
   }
 
-  /** Lists vertex, neighbour and weight of the heavy edges that carry most of a row's weight. */
-  private static void listEnds(Neighbours rows, Test test, byte[] heavy, IntList list) {
+  /**
+   * Lists vertex, neighbour and weight of the heavy edges that carry most of a row's weight.
+   *
+   * @param linked gets a mark for each row that has several
+   */
+  private static void listEnds(Neighbours rows, Test test, long[] linked, IntList list) {
     int[] start = rows.start();
     int[] target = rows.target();
     float[] weight = rows.weight();
@@ -116,7 +122,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
         }
       }
       list.size(lead < 0 ? before : list.size());
-      heavy[v] = (byte) Math.min((list.size() - before) / 3, 2);
+      linked[v >>> 6] |= (list.size() - before > 3 ? 1L : 0L) << v;
     }
   }
 
