@@ -1,12 +1,16 @@
 package org.crosscut.graph;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 
 /** Makes a packed {@link Graph} of rows that are never all in the heap. */
 public final class GraphWriter {
+  /** So many owned vertices, from a multiple on, are {@linkplain #refresh refreshed} together. */
+  public static final int STRETCH = Halo.STRETCH;
+
   private final Team team;
   private final Partition partition;
   private final Halo halo;
@@ -17,11 +21,12 @@ public final class GraphWriter {
   private final int[] start;
 
   private final int[] entriesOfPage;
+  private final boolean[] isCoded;
 
   /**
    * Collective.
    *
-   * @param named all neighbours that other ranks own, and no other of their vertices
+   * @param named all neighbours that other ranks own; any other of their vertices gets a slot too
    */
   public GraphWriter(Team team, Partition partition, Distinct named, long aboutEntries) {
     this(
@@ -38,6 +43,8 @@ public final class GraphWriter {
     this.halo = halo;
     this.start = new int[partition.count(team.rank()) + 1];
     this.entriesOfPage = new int[pages(team, partition)];
+    this.isCoded = new boolean[entriesOfPage.length];
+    Arrays.fill(isCoded, true);
     this.targets = targets;
     this.weights = weights;
   }
@@ -75,6 +82,30 @@ public final class GraphWriter {
     entriesOfPage[from / Graph.PAGE_ROWS] = start[to];
   }
 
+  /** Lets the rows be read that have been written so far. None may be written meanwhile. */
+  public void publish() {
+    targets.publish();
+    weights.publish();
+  }
+
+  /** A new reader of the published rows, for one thread, which lasts until the {@link #finish}. */
+  public Rows rows() {
+    return new Rows(new Entries.InColumns(start, 0, targets, weights, isCoded), null, false);
+  }
+
+  public int owned() {
+    return start.length - 1;
+  }
+
+  public int slots() {
+    return halo.slots();
+  }
+
+  /** {@link Graph#refresh} for the stretches whose first vertex their owner chooses. Collective. */
+  public void refresh(char[] bySlot, IntPredicate isChosen) {
+    halo.refreshSome(BySlot.of(bySlot), isChosen);
+  }
+
   /** Once all rows are written. */
   public Graph finish() {
     long[] before = new long[entriesOfPage.length + 1];
@@ -89,8 +120,6 @@ public final class GraphWriter {
             start[v + 1] += shift;
           }
         });
-    boolean[] isCoded = new boolean[entriesOfPage.length];
-    Arrays.fill(isCoded, true);
     long count = before[entriesOfPage.length];
     Entries entries = new Entries.InColumns(start, count, targets.seal(), weights.seal(), isCoded);
     return new Graph(team, partition, entries, halo);

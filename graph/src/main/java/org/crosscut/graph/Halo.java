@@ -3,6 +3,7 @@ package org.crosscut.graph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Halo {
   /** The values of so many of an owner's ids are coded together, as one <em>stretch</em>. */
-  private static final int STRETCH = 1 << 16;
+  static final int STRETCH = 1 << 16;
 
   /** The stretches of one exchange, to all ranks together. This bounds the messages in the heap. */
   private static final int STRETCHES_A_WAVE = 1 << 10;
@@ -211,11 +212,23 @@ public final class Halo {
   }
 
   void refresh(BySlot values) {
+    int stretches = STRETCHES_A_WAVE / values.width() / Math.min(team.size(), Byte.SIZE);
+    refresh(values, Math.max(1, stretches), _ -> true);
+    if (late != null) late.refresh(values);
+  }
+
+  /** Of the stretches whose first owned vertex is chosen, in one exchange, and before any add. */
+  void refreshSome(BySlot values, IntPredicate isChosen) {
+    refresh(values, Integer.MAX_VALUE, isChosen);
+  }
+
+  private void refresh(BySlot values, int stretchesAWave, IntPredicate isChosen) {
     int width = values.width();
     exchange(
         width,
-        Math.max(1, STRETCHES_A_WAVE / width / Math.min(team.size(), Byte.SIZE)),
+        stretchesAWave,
         (rank, stretch, scratch) -> {
+          if (!isChosen.test(stretch * STRETCH)) return NOTHING;
           int word = stretch * (STRETCH / Long.SIZE);
           int count = list(served.get(rank), word, word + STRETCH / Long.SIZE, scratch.numbers);
           for (int i = width == 1 ? -1 : count * width - 1; i >= 0; i--) {
@@ -231,7 +244,6 @@ public final class Halo {
           }
           unpack(values, count, scratch, in);
         });
-    if (late != null) late.refresh(values);
   }
 
   /** A stretch has the changed ids' places among those served, and then their values. */

@@ -22,6 +22,10 @@ public final class Rows {
   private final Entries entries;
   private final Graph.@Nullable Weigher weigher;
   private final int[] graphStart;
+
+  /** Zero while the graph is being written, when a row's end is counted from its page's start. */
+  private final int pageStartMask;
+
   private Column.@Nullable Coder coder;
 
   /** For each run of rows on one page: the page, and its first entry and its end there. */
@@ -44,6 +48,11 @@ public final class Rows {
   private boolean hasWeights;
 
   Rows(Entries entries, Graph.@Nullable Weigher weigher) {
+    this(entries, weigher, true);
+  }
+
+  Rows(Entries entries, Graph.@Nullable Weigher weigher, boolean isFinished) {
+    this.pageStartMask = isFinished ? -1 : 0;
     this.weigher = weigher;
     this.entries = entries;
     this.graphStart = entries.start();
@@ -70,25 +79,27 @@ public final class Rows {
     int[] here = start;
     int[] there = graphStart;
     Hoist.arrays(here, there);
-    int shift = here[count] - there[from];
-    for (int v = from + 1, place = count - from; v <= to; v++) {
-      here[place + v] = there[v] + shift;
-    }
+
     if (weigher != null) {
       vertex = IntArrays.grow(vertex, count + to - from);
       for (int v = from; v < to; v++) {
         vertex[count + v - from] = v;
       }
     }
-    count += to - from;
     for (int first = from, end; first < to; first = end) {
       end = Math.min(to - 1, first | (Graph.PAGE_ROWS - 1)) + 1;
       if (runs.length < runsEnd + RUN) {
         runs = IntArrays.grow(runs, runsEnd + RUN);
       }
+      int pageStart = there[first & -Graph.PAGE_ROWS] & pageStartMask;
+      int begin = first % Graph.PAGE_ROWS == 0 ? pageStart : there[first];
+      for (int v = first + 1, place = count - first, shift = here[count] - begin; v <= end; v++) {
+        here[place + v] = there[v] + shift;
+      }
+      count += end - first;
       runs[runsEnd++] = first / Graph.PAGE_ROWS;
-      runs[runsEnd++] = there[first] - there[first & -Graph.PAGE_ROWS];
-      runs[runsEnd++] = there[end] - there[first & -Graph.PAGE_ROWS];
+      runs[runsEnd++] = begin - pageStart;
+      runs[runsEnd++] = there[end] - pageStart;
     }
   }
 

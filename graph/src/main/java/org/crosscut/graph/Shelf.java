@@ -1,10 +1,10 @@
 package org.crosscut.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
-import java.util.Arrays;
 import org.crosscut.base.files.Spill;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +22,12 @@ public final class Shelf {
   private final @Nullable Spill spill;
   private Cleaner.@Nullable Cleanable mapping;
   private @Nullable Shelf base;
+  private @Nullable Arena arena;
+
+  /** Those that have been put in the file, from this offset on, but cannot be read yet. */
+  private final IntArrayList unmapped = new IntArrayList();
+
+  private long mappedBytes;
 
   private static final class Unmapping {
     static final Cleaner CLEANER = Cleaner.create();
@@ -40,7 +46,6 @@ public final class Shelf {
     this(base.columns.length, numbers);
     this.base = base;
     System.arraycopy(base.columns, 0, columns, 0, columns.length);
-    Arrays.fill(offset, -1);
   }
 
   public void put(int index, Column column) {
@@ -50,21 +55,32 @@ public final class Shelf {
     } else {
       offset[index] = spill.append(column.bytes().asByteBuffer());
       columns[index] = column.at(MemorySegment.NULL);
+      synchronized (this) {
+        unmapped.add(index);
+      }
     }
   }
 
-  /** Once all have been put. */
+  /** Lets those be read that have been put so far. None may be put meanwhile. */
   @SuppressWarnings("MustBeClosedChecker") // The cleaner closes it.
+  synchronized void publish() {
+    if (spill == null || unmapped.isEmpty()) return;
+    if (arena == null) {
+      arena = Arena.ofShared();
+      mapping = Unmapping.CLEANER.register(this, arena::close);
+    }
+    MemorySegment added = spill.map(mappedBytes, spill.size() - mappedBytes, arena);
+    for (int i : unmapped) {
+      columns[i] = columns[i].at(added.asSlice(offset[i] - mappedBytes, length[i]));
+    }
+    unmapped.clear();
+    mappedBytes = spill.size();
+  }
+
+  /** Once all have been put. */
   public Shelf seal() {
-    if (spill != null) {
-      try (Spill written = spill) {
-        Arena arena = Arena.ofShared();
-        mapping = Unmapping.CLEANER.register(this, arena::close);
-        MemorySegment all = written.map(0, written.size(), arena);
-        for (int i = 0; i < columns.length; i++) {
-          if (offset[i] >= 0) columns[i] = columns[i].at(all.asSlice(offset[i], length[i]));
-        }
-      }
+    try (Spill _ = spill) {
+      publish();
     }
     return this;
   }

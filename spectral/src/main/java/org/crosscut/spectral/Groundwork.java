@@ -18,15 +18,23 @@ import org.crosscut.spectral.pass.Survey;
 public record Groundwork(Graph graph, int k, Survey survey, Islands islands) {
   /** Throws {@link Refusal} on every rank if the graph is empty. Collective. */
   public static Groundwork of(Graph graph, int k) {
+    Survey survey = Survey.begin(graph);
+    return of(graph, k, survey, () -> survey.share(graph));
+  }
+
+  /** The same, given the survey. */
+  public static Groundwork of(Graph graph, int k, Survey survey) {
+    return of(graph, k, survey, () -> {});
+  }
+
+  private static Groundwork of(Graph graph, int k, Survey survey, Runnable meanwhile) {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, got " + k);
     }
     if (graph.partition().total() == 0) {
       throw new Refusal("there is nothing to cluster: no pair of accounts has a positive weight");
     }
-    Survey survey = Survey.begin(graph);
-    return new Groundwork(
-        graph, k, survey, Islands.split(graph, survey, k, () -> survey.share(graph)));
+    return new Groundwork(graph, k, survey, Islands.split(graph, survey, k, meanwhile));
   }
 
   /** Just what {@link #of} gives for the patched graph. It takes this one's place. Collective. */

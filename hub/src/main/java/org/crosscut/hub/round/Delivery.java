@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.Upload;
 
 /**
@@ -105,7 +105,7 @@ final class Delivery implements Parts {
     List<Integer> layered = new ArrayList<>();
     for (int place : places) {
       Arrival arrival = receive(place, parts.get(place));
-      if (EdgePage.hasOnlyPairs(arrival.body)) layered.add(place);
+      if (EdgeLayers.isFirstOfTwo(arrival.body)) layered.add(place);
       sink.accept(arrival);
     }
     layered.forEach(place -> sink.accept(receive(place, layout.restOf(parts.get(place)))));

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Partition;
+import org.crosscut.protocol.wire.Announcement;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -18,10 +19,12 @@ final class Layout {
 
   private final List<UploadHeader> headers;
   private final int[] rosterPages;
+  private final int[] secondStream;
   private final Partition ghosts;
 
-  private Layout(List<UploadHeader> headers, int[] rosterPages) {
-    this.headers = headers;
+  private Layout(List<Announcement> announced, int[] rosterPages) {
+    this.headers = announced.stream().map(Announcement::header).toList();
+    this.secondStream = announced.stream().mapToInt(Announcement::secondStream).toArray();
     this.rosterPages = rosterPages;
     this.ghosts =
         ranges(
@@ -35,8 +38,13 @@ final class Layout {
    * @param rosterPages from a bank, how many parts come before its edges
    */
   static Layout of(List<UploadHeader> headers, IntUnaryOperator rosterPages) {
-    Layout layout =
-        new Layout(headers, IntStream.range(0, headers.size()).map(rosterPages).toArray());
+    return announced(
+        headers.stream().map(header -> new Announcement(header, 0)).toList(), rosterPages);
+  }
+
+  /** The same, with the order in which pages will come. */
+  static Layout announced(List<Announcement> all, IntUnaryOperator rosterPages) {
+    Layout layout = new Layout(all, IntStream.range(0, all.size()).map(rosterPages).toArray());
     for (int payer = 0; payer < layout.banks(); payer++) {
       for (int payee = 0; payee < layout.banks(); payee++) {
         layout.requireAgreement(payer, payee);
@@ -97,10 +105,14 @@ final class Layout {
     return new Parts.Part(page.bank(), rosterPages[page.bank()] + page.index());
   }
 
-  /** The second layer of a page whose first is this part. */
+  /** The second part of a page whose first is this part. */
   Parts.Part restOf(Parts.Part first) {
     return new Parts.Part(
         first.bank(), first.number() + EdgePage.count(header(first.bank()).vertices()));
+  }
+
+  Tiling tiling(int ranks) {
+    return new Tiling(rows(), secondStream, ranks);
   }
 
   /** By bank. */

@@ -7,9 +7,12 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.round.Tiling.Page;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadTerms;
+import org.crosscut.spectral.multilevel.HeadStart;
+import org.crosscut.spectral.pass.Survey;
 
 /**
  * One rank's part of the merged sparsifier: the sum of the banks' Laplacians.
@@ -24,25 +27,38 @@ record Merged(
     Map<Parts.Part, byte[]> entries,
     List<UploadTerms> terms,
     Graph graph,
+    Survey survey,
+    HeadStart tiles,
     Ghosts ghosts,
     List<int[]> runs) {
 
   /** Reads the uploads' pages as they arrive. Collective. */
-  static Merged of(Team team, Delivery delivery, Progress progress) {
+  static Merged of(RoundSpec spec, Team team, Delivery delivery, Progress progress) {
     Layout layout = delivery.layout();
-    Tiling tiling = new Tiling(layout.rows(), team.size());
+    Tiling tiling = layout.tiling(team.size());
     Ghosts ghosts = new Ghosts(team, layout, tiling, delivery);
     try (Uploaded uploaded =
         new Uploaded(team.rank(), layout, tiling, ghosts.tables(tiling), delivery)) {
-      Graph graph = MergedRows.of(team, tiling, uploaded, () -> progress.stage("merge"));
+      Strips strips = new Strips(spec, team, layout, tiling, uploaded, delivery);
+      progress.stage("merge");
+      Strips.Written rows = strips.write();
       return new Merged(
-          layout, tiling, delivery.entries(), List.of(), graph, ghosts, uploaded.runs());
+          layout,
+          tiling,
+          delivery.entries(),
+          List.of(),
+          rows.graph(),
+          rows.survey(),
+          rows.tiles(),
+          ghosts,
+          uploaded.runs());
     }
   }
 
   /** With the graph that the {@link Patches} of these indexes have made of its own. */
   Merged patched(Graph patched, List<Upload> indexes, Delivery delivery) {
-    return new Merged(layout, tiling, delivery.entries(), termsOf(indexes), patched, ghosts, runs);
+    return new Merged(
+        layout, tiling, delivery.entries(), termsOf(indexes), patched, survey, tiles, ghosts, runs);
   }
 
   private static List<UploadTerms> termsOf(List<Upload> indexes) {

@@ -3,29 +3,36 @@ package org.crosscut.hub.round;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Parallel;
-import org.crosscut.base.Pool;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.bsp.Team;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.GraphWriter;
 
 /**
  * Sorts the {@link Uploaded} and the {@link Reversed} edges into the merged graph's rows, one
- * bucket at a time. An instance is one thread's scratch space. An entry is sorted as one number:
+ * bucket at a time, and puts the {@link NearEntries} among them. An instance is one thread's
+ * scratch space. An entry is sorted as one number:
  *
  * <pre>
- * Key = rowInBucket:16 neighbour:31 entryCode:12
+ * Key = rowInPage:12 neighbour:31 entryCode:12
  * </pre>
  */
 final class MergedRows {
   private static final int ROW_SHIFT = EntryCode.BITS + Integer.SIZE - 1;
   private static final int CODE_MASK = (1 << EntryCode.BITS) - 1;
 
+  private final Uploaded uploaded;
+  private final Reversed reversed;
+  private final NearEntries near;
+
+  /** The rank's first vertex. */
+  private final int first;
+
   private final int bits;
+  private final Reversed.Edges edges = new Reversed.Edges();
 
   // Of the bucket.
   private final int[] keyStart;
@@ -34,77 +41,68 @@ final class MergedRows {
 
   // Of one of its pages, which stays in a core's cache until it is written.
   private final int[] start = new int[Graph.PAGE_ROWS + 1];
+  private final int[] nearBefore = new int[start.length];
+  private final int[] nextNear = new int[start.length];
+  private long[] farKeys = new long[0];
   private long[] sorted = new long[0];
   private int[] target = new int[0];
   private int[] code = new int[0];
 
-  private MergedRows(int bits) {
-    this.bits = bits;
+  MergedRows(Uploaded uploaded, Reversed reversed, NearEntries near, int first) {
+    this.uploaded = uploaded;
+    this.reversed = reversed;
+    this.near = near;
+    this.first = first;
+    this.bits = reversed.bucketBits();
     this.keyStart = new int[(1 << bits) + 1];
     this.next = new int[keyStart.length];
   }
 
-  /**
-   * Collective.
-   *
-   * @param onArrival runs once every rank has its edges
-   */
-  static Graph of(Team team, Tiling tiling, Uploaded uploaded, Runnable onArrival) {
-    Pool<Reversed.Edges> copies = new Pool<>(Reversed.Edges::new);
-    Reversed reversed = new Reversed(team, tiling, uploaded, copies);
-    uploaded.awaitAll();
-    onArrival.run();
-    GraphWriter graph =
-        new GraphWriter(
-            team, tiling.vertices(), reversed.neighbours(), uploaded.count() + reversed.count());
-    int bits = reversed.bucketBits();
-    int first = tiling.vertices().first(team.rank());
-    Pool<MergedRows> sorters = new Pool<>(() -> new MergedRows(bits));
-    int owned = tiling.vertices().count(team.rank());
-    Parallel.forRange(
-        owned,
-        1 << bits,
-        (from, to) ->
-            copies.use(edges -> {
-              uploaded.read(from, to, edges.listed);
-              reversed.read(from >> bits, edges);
-              sorters.use(rows -> {
-                rows.deal(edges, first + from);
-                for (int page = from, end; page < to; page = end) {
-                  end = page + Math.min(to - page, Graph.PAGE_ROWS);
-                  rows.sort(page - from, first + from);
-                  graph.write(page, end, rows.start, rows.target, rows.code, edges.listed.coder);
-                }
-              });
-            }));
-    return graph.finish();
+  static long key(int row, int neighbour, int code) {
+    return (long) row << ROW_SHIFT | (long) neighbour << EntryCode.BITS | code;
   }
 
-  private void deal(Reversed.Edges reversed, int firstVertex) {
-    Uploaded.Edges listed = reversed.listed;
+  /** Writes some whole buckets. */
+  void write(Waves.Range rows, GraphWriter graph) {
+    near.begin(rows.from());
+    for (int from = rows.from(), to; from < rows.to(); from = to) {
+      to = from + Math.min(rows.to() - from, 1 << bits);
+      uploaded.read(from, to, edges.listed);
+      reversed.read(from >> bits, edges);
+      deal(first + from);
+      for (int page = from, end; page < to; page = end) {
+        end = page + Math.min(to - page, Graph.PAGE_ROWS);
+        sort(page - from, first + from, near.next(page, end), end - page);
+        graph.write(page, end, start, target, code, edges.listed.coder);
+      }
+    }
+  }
+
+  private void deal(int firstVertex) {
+    Uploaded.Edges listed = edges.listed;
     Arrays.fill(keyStart, 0);
-    count(reversed.end, reversed.size, 0);
+    count(edges.end, edges.size, 0);
     count(listed.source, listed.size, firstVertex);
     int size = Counts.toStartsInPlace(keyStart);
     System.arraycopy(keyStart, 0, next, 0, next.length);
     keys = LongArrays.grow(keys, size, 0);
     // A row's own edges mostly lead a little further on. Dealt there, few keys are out of order.
-    int split = Arrays.binarySearch(reversed.source, 0, reversed.size, firstVertex + (1 << bits));
+    int split = Arrays.binarySearch(edges.source, 0, edges.size, firstVertex + (1 << bits));
     split = split < 0 ? -split - 1 : split;
-    deal(reversed, 0, split);
+    dealReversed(0, split);
     deal(listed, firstVertex);
-    deal(reversed, split, reversed.size);
+    dealReversed(split, edges.size);
   }
 
-  private void count(int[] rows, int size, int first) {
+  private void count(int[] rows, int size, int base) {
     int[] counts = keyStart;
     Hoist.arrays(rows, counts);
     for (int e = 0, mask = (1 << bits) - 1; e < size; e++) {
-      counts[(rows[e] - first) & mask]++;
+      counts[(rows[e] - base) & mask]++;
     }
   }
 
-  private void deal(Reversed.Edges edges, int from, int to) {
+  private void dealReversed(int from, int to) {
     int[] source = edges.source;
     int[] end = edges.end;
     Hoist.arrays(source, end, keys, next);
@@ -113,51 +111,105 @@ final class MergedRows {
     }
   }
 
-  private void deal(Uploaded.Edges edges, int firstVertex) {
-    int[] source = edges.source;
-    int[] other = edges.target;
-    int[] itsCode = edges.code;
+  private void deal(Uploaded.Edges listed, int firstVertex) {
+    int[] source = listed.source;
+    int[] other = listed.target;
+    int[] itsCode = listed.code;
     Hoist.arrays(source, other, itsCode, keys, next);
-    for (int e = 0, size = edges.size; e < size; e++) {
+    for (int e = 0, size = listed.size; e < size; e++) {
       put(source[e] - firstVertex, other[e], itsCode[e]);
     }
   }
 
   private void put(int row, int neighbour, int itsCode) {
-    keys[next[row]++] = (long) row << ROW_SHIFT | (long) neighbour << EntryCode.BITS | itsCode;
+    keys[next[row]++] = key(row % Graph.PAGE_ROWS, neighbour, itsCode);
   }
 
   /** Makes entries of the keys of the page that begins at this row of the bucket. */
-  private void sort(int firstRow, int firstVertex) {
-    Arrays.setAll(start, row -> keyStart[firstRow + row] - keyStart[firstRow]);
-    int size = start[Graph.PAGE_ROWS];
-    sorted = LongArrays.grow(sorted, size, 0);
+  private void sort(int firstRow, int firstVertex, List<Counts.Range> nearKeys, int rows) {
+    int begin = keyStart[firstRow];
+    Arrays.setAll(start, row -> keyStart[firstRow + row] - begin);
+    int far = start[Graph.PAGE_ROWS];
+    farKeys = LongArrays.grow(farKeys, far, 0);
+    System.arraycopy(keys, begin, farKeys, 0, far);
+    Counts.finishRowsInPlace(farKeys, start);
+    weave(firstVertex + firstRow, nearKeys);
+    // A rank's last page may have near keys of the next rank's rows.
+    int size = start[rows];
     target = IntArrays.grow(target, size, 0);
     code = IntArrays.grow(code, size, 0);
-    System.arraycopy(keys, keyStart[firstRow], sorted, 0, size);
-    Counts.finishRowsInPlace(sorted, start);
+    long order = leastRise(sorted, size);
+    // Only blocks that differ from page to page can have put a far key among the near ones.
+    if (order < -1) Counts.finishRowsInPlace(sorted, start);
     split(sorted, size, target, code);
-    if (hasRepeats(sorted, size)) {
-      joinRepeats(firstVertex + firstRow);
+    if (order < 0) joinRepeats(size, firstVertex + firstRow);
+  }
+
+  /**
+   * A row has its far keys of lower neighbours, then its near keys, and then the other far ones.
+   */
+  private void weave(int firstVertex, List<Counts.Range> nearKeys) {
+    Arrays.fill(nearBefore, 0);
+    nearKeys.forEach(this::countNear);
+    int far = start[Graph.PAGE_ROWS];
+    sorted = LongArrays.grow(sorted, far + Counts.toStartsInPlace(nearBefore), 0);
+    for (int row = 0; row < start.length; row++) {
+      start[row] += nearBefore[row];
+    }
+    System.arraycopy(start, 0, nextNear, 0, start.length);
+    placeFar(far, firstVertex);
+    nearKeys.forEach(this::placeNear);
+  }
+
+  private void countNear(Counts.Range some) {
+    long[] all = some.keys();
+    int[] counts = nearBefore;
+    Hoist.arrays(all, counts);
+    for (int i = some.from(), end = some.to(); i < end; i++) {
+      counts[(int) (all[i] >>> ROW_SHIFT)]++;
     }
   }
 
-  private static boolean hasRepeats(long[] keys, int size) {
-    Hoist.arrays(keys, keys);
-    long any = 0;
-    for (int i = 1; i < size; i++) {
-      any |= ((keys[i] ^ keys[i - 1]) >>> EntryCode.BITS) - 1;
+  private void placeFar(int size, int firstVertex) {
+    long[] far = farKeys;
+    long[] into = sorted;
+    int[] before = nearBefore;
+    int[] place = nextNear;
+    Hoist.arrays(far, into, before, place);
+    for (int i = 0; i < size; i++) {
+      int row = (int) (far[i] >>> ROW_SHIFT);
+      int isLater = (int) ((key(row, firstVertex + row, 0) - far[i]) >>> 63);
+      into[i + before[row + isLater]] = far[i];
+      place[row] += 1 - isLater;
     }
-    return any < 0;
+  }
+
+  private void placeNear(Counts.Range some) {
+    long[] all = some.keys();
+    long[] into = sorted;
+    int[] place = nextNear;
+    Hoist.arrays(all, into, place);
+    for (int i = some.from(), end = some.to(); i < end; i++) {
+      into[place[(int) (all[i] >>> ROW_SHIFT)]++] = all[i];
+    }
+  }
+
+  /** The least rise from one entry to the next, less one. */
+  private static long leastRise(long[] keys, int size) {
+    Hoist.arrays(keys, keys);
+    long least = 0;
+    for (int i = 1; i < size; i++) {
+      least = Math.min(least, (keys[i] >>> EntryCode.BITS) - (keys[i - 1] >>> EntryCode.BITS) - 1);
+    }
+    return least;
   }
 
   /** Two banks each list a pair of their accounts that pay each other. */
-  private void joinRepeats(int firstVertex) {
-    int size = start[Graph.PAGE_ROWS];
+  private void joinRepeats(int size, int firstVertex) {
     int[] joined = new int[start.length];
     for (int i = 1, count = 1; i < size; i++) {
       long difference = sorted[i] ^ sorted[i - 1];
-      int row = (int) (sorted[i] >>> ROW_SHIFT) % Graph.PAGE_ROWS;
+      int row = (int) (sorted[i] >>> ROW_SHIFT);
       if (difference >>> EntryCode.BITS != 0) {
         target[count] = target[i];
         code[count++] = code[i];

@@ -10,8 +10,9 @@ interface Parts {
   record Part(int bank, int number) {}
 
   /**
-   * Gives {@code reader} each part's body and its place in the list, from several threads. After
-   * the first layer of a page, it is given the second under the same place.
+   * Gives {@code reader} each part's body and its place in the list, from several threads. The list
+   * has each bank's in the order in which they are due. After the first part of a page, it is given
+   * the second under the same place.
    */
   void fetch(List<Part> parts, ObjIntConsumer<byte[]> reader);
 }

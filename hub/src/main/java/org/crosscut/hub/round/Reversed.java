@@ -22,9 +22,9 @@ import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
 
 /**
- * Each uploaded edge as its other end sees it, on that end's rank. Only these cross between ranks,
- * at about five bytes each, and they are kept as they came. They cross in {@link Waves}, while the
- * uploads arrive.
+ * Each {@link Uploaded} edge as its other end sees it, on that end's rank. Only these cross between
+ * ranks, at about five bytes each, and they are kept as they came. They cross in {@link Waves},
+ * while the uploads arrive.
  *
  * <p>A rank's rows are cut into <em>buckets</em>, which are sorted in cache. A <em>batch</em> has
  * the edges that a range of rows has listed, by bucket and then by that row, their <em>source</em>.
@@ -42,6 +42,9 @@ final class Reversed {
   private static final int USUAL_BUCKETS = 1 << 10;
 
   private static final int BUCKETS_A_BATCH = 4;
+
+  /** In a wave: enough for a voter's threads. */
+  private static final int BATCHES_OF_A_STREAM = 8;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Batch(int firstSource, int[] starts, Column gaps, Column ends) {
@@ -99,7 +102,8 @@ final class Reversed {
   private final List<Batch> batches = new ArrayList<>();
 
   /** Collective. */
-  Reversed(Team team, Tiling tiling, Uploaded uploaded, Pool<Edges> scratch) {
+  Reversed(Team team, Tiling tiling, Uploaded uploaded) {
+    Pool<Edges> scratch = new Pool<>(Edges::new);
     Partition ids = tiling.vertices();
     this.team = team;
     this.tiling = tiling;
@@ -115,8 +119,8 @@ final class Reversed {
     this.shift = new int[team.size()];
     Arrays.setAll(shift, rank -> (buckets.first(rank) << bucketBits) - ids.first(rank));
     this.neighbours = new Distinct(team.size() == 1 ? 0 : ids.total());
-    Waves waves = new Waves(tiling, BUCKETS_A_BATCH << bucketBits);
-    for (List<Waves.Range> wave : waves.of(team.rank())) {
+    Waves waves = new Waves(tiling, BUCKETS_A_BATCH << bucketBits, BATCHES_OF_A_STREAM);
+    for (List<Waves.Range> wave : waves.of(team.rank(), tiling.stretches(team.rank(), v -> v))) {
       wave.forEach(rows -> uploaded.await(rows.from(), rows.to()));
       exchange(
           Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(uploaded, wave.get(i), edges))),

@@ -10,9 +10,9 @@ import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Announcement;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
-import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.Groundwork;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
@@ -24,8 +24,8 @@ import org.crosscut.spectral.pass.Survey;
  * <p>A later attempt takes the last one's graph and solution, if the team is the same and the
  * indexes name the same parts. No step depends on when a message came, so a rank can be replayed.
  *
- * <p>The rows are built and surveyed while the banks measure their samples, and then patched. Only
- * a graph whose samples have all passed is solved.
+ * <p>The rows are built and surveyed while the pages arrive and the banks measure their samples,
+ * and then patched. Only a graph whose samples have all passed is solved.
  */
 final class Solving {
   /** The graph of the uploads, its solution, and what the banks said of both. */
@@ -49,11 +49,13 @@ final class Solving {
   /** Collective. */
   Solved run(Courier courier, Progress progress) {
     progress.stage("sparsify");
-    List<UploadHeader> headers =
-        Banks.hear(courier, spec.hub(), UploadHeader.TOPIC).stream()
-            .map(UploadHeader::decode)
+    List<Announcement> announced =
+        Banks.hear(courier, spec.hub(), Announcement.TOPIC).stream()
+            .map(Announcement::decode)
             .toList();
-    Layout layout = Layout.of(headers, bank -> RosterPage.count(headers.get(bank).vertices()));
+    Layout layout =
+        Layout.announced(
+            announced, bank -> RosterPage.count(announced.get(bank).header().vertices()));
     int vertices = Layout.ranges("accounts", IntStream.of(layout.rows())).total();
     progress.expect(HubMemory.bytes(spec, vertices, layout.ghosts().total(), team.size()));
     try (Aside<List<Upload>> indexes = new Aside<>("indexes", () -> admit(courier, layout))) {
@@ -61,15 +63,17 @@ final class Solving {
       Ready ready = merge(delivery, indexes::await, progress);
       Merged merged = ready.merged;
       try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-        Fresh fresh = keptSolution.get(team, null, () -> cluster(ready.groundwork, progress));
+        Fresh fresh = keptSolution.get(team, null, () -> cluster(ready, progress));
         return new Solved(indexes.await(), merged, fresh, history.await());
       }
     }
   }
 
-  private Fresh cluster(Groundwork groundwork, Progress progress) {
+  private Fresh cluster(Ready ready, Progress progress) {
+    Groundwork groundwork = ready.groundwork;
     return new Fresh(
-        Solver.solveSample(groundwork, spec.method(), spec.seed(), progress), groundwork.survey());
+        Solver.solveSample(groundwork, ready.merged.tiles(), spec.method(), spec.seed(), progress),
+        groundwork.survey());
   }
 
   private List<Upload> admit(Courier courier, Layout layout) {
@@ -121,9 +125,9 @@ final class Solving {
   }
 
   private Ready prepare(Delivery delivery, Supplier<List<Upload>> indexes, Progress progress) {
-    Merged merged = Merged.of(team, delivery, progress);
+    Merged merged = Merged.of(spec, team, delivery, progress);
     progress.stage("components");
-    Groundwork ahead = Groundwork.of(merged.graph(), spec.k());
+    Groundwork ahead = Groundwork.of(merged.graph(), spec.k(), merged.survey());
     progress.stage("measure at banks");
     List<Upload> passed = indexes.get();
     progress.stage("patch");

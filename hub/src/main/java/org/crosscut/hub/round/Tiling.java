@@ -3,7 +3,10 @@ package org.crosscut.hub.round;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.bsp.Partition;
+import org.crosscut.protocol.wire.Announcement;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.PageBundles;
 
@@ -20,18 +23,35 @@ final class Tiling {
 
   /** The rows of one of a bank's {@link EdgePage}s. */
   record Page(int bank, int index, int firstVertex, int rows) {
+    int firstOfBank() {
+      return firstVertex - index * EdgePage.ROWS;
+    }
+
     PageBundles.Place place() {
       return new PageBundles.Place(bank, index);
     }
   }
 
   private final Partition banks;
+  private final Partition streams;
   private final Partition even;
   private final Partition vertices;
   private final List<List<Page>> pages = new ArrayList<>();
 
+  /** For banks that each send their pages in order. */
   Tiling(int[] rowsOfBank, int ranks) {
+    this(rowsOfBank, new int[rowsOfBank.length], ranks);
+  }
+
+  /** {@code secondStream} is by bank, as in its {@link Announcement}. */
+  Tiling(int[] rowsOfBank, int[] secondStream, int ranks) {
     this.banks = Layout.ranges("accounts", Arrays.stream(rowsOfBank));
+    int[] sizes = new int[2 * rowsOfBank.length];
+    for (int bank = 0; bank < rowsOfBank.length; bank++) {
+      sizes[2 * bank] = (int) Math.min(rowsOfBank[bank], (long) secondStream[bank] * EdgePage.ROWS);
+      sizes[2 * bank + 1] = rowsOfBank[bank] - sizes[2 * bank];
+    }
+    this.streams = Partition.ofSizes(sizes);
     this.even = Partition.evenFrom(ranks - workers(ranks), banks.total(), ranks);
     int[] owned = new int[ranks];
     while (pages.size() < ranks) {
@@ -57,6 +77,35 @@ final class Tiling {
   /** Ids by bank. */
   Partition banks() {
     return banks;
+  }
+
+  /** Ids by the machine that sends their pages, in order, beside all others. */
+  Partition streams() {
+    return streams;
+  }
+
+  /** When the pages of one vertex's stream are due up to another, from 0 to before 1. */
+  double turn(int from, int to) {
+    int stream = streams.owner(from);
+    return (Math.min(to - streams.first(stream), streams.count(stream)) - 1.0)
+        / streams.count(stream);
+  }
+
+  /**
+   * Cuts a rank's owned vertices, from 0 to their number, where a stream begins.
+   *
+   * @param later may move such a cut on
+   */
+  int[] stretches(int rank, IntUnaryOperator later) {
+    int owned = vertices.count(rank);
+    IntStream inner =
+        IntStream.of(streams.starts())
+            .map(id -> id - vertices.first(rank))
+            .filter(v -> v > 0 && v < owned)
+            .map(later)
+            .filter(v -> v < owned)
+            .distinct();
+    return IntStream.concat(IntStream.of(0, owned), inner).sorted().toArray();
   }
 
   /** Ids by rank. */

@@ -4,7 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Hoist;
@@ -16,10 +20,12 @@ import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelRuns;
+import org.crosscut.protocol.wire.SplitPage;
 
 /**
  * The edges on one rank's pages, each at the row that listed it. A page is decoded when it arrives,
- * in the background, and packed at once.
+ * in the background, and packed at once. Of a {@link SplitPage} these are the far edges, and its
+ * near part is kept as it came.
  */
 final class Uploaded implements AutoCloseable {
   private final Layout layout;
@@ -35,7 +41,10 @@ final class Uploaded implements AutoCloseable {
   private final Column[] codes;
   private final int[] sizes;
   private final int[][] runs;
+  private final int[] reach;
+  private final byte[][] near;
   private final BitSet stored = new BitSet();
+  private final BitSet whole = new BitSet();
 
   private final Aside<Boolean> reading;
   private boolean hasEnded;
@@ -43,6 +52,7 @@ final class Uploaded implements AutoCloseable {
   /** One thread's copy of the edges of some rows, with its scratch space. */
   static final class Edges {
     final Column.Coder coder = new Column.Coder();
+    private final SplitPage.Reader reader = new SplitPage.Reader();
     int size;
 
     // By edge: the global ids of its ends, and its EntryCode.
@@ -89,19 +99,30 @@ final class Uploaded implements AutoCloseable {
     this.codes = new Column[pages.size()];
     this.sizes = new int[pages.size()];
     this.runs = new int[pages.size()][];
+    this.reach = new int[pages.size()];
+    this.near = new byte[pages.size()][];
     this.reading = new Aside<>("uploads", () -> readAll(ghosts, parts));
   }
 
   private boolean readAll(int[][] ghosts, Parts parts) {
     Pool<Edges> scratch = new Pool<>(Edges::new);
     try {
+      List<Integer> due =
+          IntStream.range(0, pages.size())
+              .boxed()
+              .sorted(Comparator.comparingDouble(this::turn))
+              .toList();
       parts.fetch(
-          pages.stream().map(layout::part).toList(),
-          (body, page) -> scratch.use(edges -> take(page, body, ghosts, edges)));
+          due.stream().map(page -> layout.part(pages.get(page))).toList(),
+          (body, place) -> scratch.use(edges -> take(due.get(place), body, ghosts, edges)));
       return true;
     } finally {
       tell(() -> hasEnded = true);
     }
+  }
+
+  private double turn(int page) {
+    return tiling.turn(pages.get(page).firstVertex(), pages.get(page).firstVertex() + 1);
   }
 
   private synchronized void tell(Runnable change) {
@@ -111,7 +132,20 @@ final class Uploaded implements AutoCloseable {
 
   /** Waits for the edges of the owned vertices in {@code [from, to)}. */
   void await(int from, int to) {
-    if (!arrive(rows.owner(from), rows.owner(to - 1))) awaitAll();
+    int first = rows.owner(from);
+    int last = rows.owner(to - 1);
+    if (!arrive(() -> stored.nextClearBit(first) > last)) awaitAll();
+  }
+
+  /** Waits until some of the items pass a test of {@link #areWhole}, and returns those. */
+  <T> List<T> awaitSome(List<T> items, Predicate<T> hasCome) {
+    if (!arrive(() -> items.stream().anyMatch(hasCome))) awaitAll();
+    return items.stream().filter(hasCome).toList();
+  }
+
+  /** Whether all parts of these pages, and those between them, have come. */
+  synchronized boolean areWhole(int firstPage, int lastPage) {
+    return whole.nextClearBit(firstPage) > lastPage;
   }
 
   /** Throws whatever has ended the reading. */
@@ -119,9 +153,9 @@ final class Uploaded implements AutoCloseable {
     var _ = reading.await();
   }
 
-  private synchronized boolean arrive(int firstPage, int lastPage) {
+  private synchronized boolean arrive(BooleanSupplier hasCome) {
     try {
-      while (!hasEnded && stored.nextClearBit(firstPage) <= lastPage) wait();
+      while (!hasEnded && !hasCome.getAsBoolean()) wait();
       return !hasEnded;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -138,6 +172,18 @@ final class Uploaded implements AutoCloseable {
   private void take(int number, byte[] body, int[][] ghosts, Edges scratch) {
     Page page = pages.get(number);
     EdgeLayers layers = layout.header(page.bank()).page(page.index());
+    if (reach[number] > 0) {
+      near[number] = body;
+      tell(() -> whole.set(number));
+      return;
+    }
+    if (SplitPage.isFar(body)) {
+      scratch.reader.readFar(body, layers);
+      runs[number] = scratch.reader.runs();
+      reach[number] = page.firstOfBank() + scratch.reader.reach();
+      store(number, scratch.reader.page(), ghosts[page.bank()], scratch);
+      return;
+    }
     boolean isFirst = starts[number] == null;
     if (isFirst && EdgePage.hasOnlyPairs(body)) {
       storePairs(number, layers.decodePairs(body), scratch);
@@ -151,12 +197,12 @@ final class Uploaded implements AutoCloseable {
     runs[number] =
         LabelRuns.starts(blocks.toIntArray(), read.firstRow(), read.firstRow() + page.rows());
     store(number, read, ghosts[page.bank()], scratch);
-    tell(() -> stored.set(number));
+    tell(() -> whole.set(number));
   }
 
   private void storePairs(int number, EdgePage read, Edges scratch) {
     starts[number] = scratch.coder.write(read.start(), 0, read.rows() + 1);
-    targets[number] = scratch.coder.write(read.target(), 0, read.target().length);
+    targets[number] = scratch.coder.write(read.target(), 0, read.start()[read.rows()]);
   }
 
   /** A page's first layer. */
@@ -188,11 +234,21 @@ final class Uploaded implements AutoCloseable {
     sizes[number] = size;
     storePairs(number, read, scratch);
     codes[number] = scratch.coder.write(step, 0, size);
+    tell(() -> stored.set(number));
   }
 
   /** By page, its {@link LabelRuns#starts}. */
   List<int[]> runs() {
     return List.of(runs);
+  }
+
+  /** By page, the id before which its near edges end, or zero if it has no near part. */
+  int[] reach() {
+    return reach;
+  }
+
+  byte[] near(int page) {
+    return near[page];
   }
 
   long count() {

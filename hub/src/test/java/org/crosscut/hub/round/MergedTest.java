@@ -21,7 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
@@ -40,6 +42,7 @@ import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
+import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.Groundwork;
@@ -58,6 +61,12 @@ class MergedTest {
   private static final int BUSY_ROWS = 20;
 
   private static final int ROSTER_PAGE = EdgePage.ROWS / 2;
+
+  private static final RoundSpec SPEC =
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), true, Weighting.AMOUNT);
+
+  /** By bank, the blocks that its pages are split by. One without any sends them whole. */
+  private Map<Integer, int[]> split = Map.of();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private EdgeList all = new EdgeList();
@@ -84,6 +93,40 @@ class MergedTest {
   @CsvSource({"1, 0", "2, 0", "7, 0", "17, 0", "1, 0.3", "2, 0.3", "7, 0.00002", "17, 0.01"})
   void anyTeamBuildsTheSumOfTheUploads(int ranks, double patched) {
     if (patched > 0) uploads = uploads(patched);
+    assertMerged(ranks);
+  }
+
+  /** The first bank's blocks cross pages and ranks, and the last bank is of an earlier release. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, 5", "2, 0, 40000", "3, 0.3, 65540", "7, 0.01, 32768", "17, 0, 20"})
+  void andOfSplitPagesBesideWholeOnes(int ranks, double patched, int secondBlock) {
+    split = Map.of(0, new int[] {0, secondBlock, ROWS[0]}, 2, new int[] {0, 1, 1, 30, ROWS[2]});
+    uploads = uploads(patched);
+    assertMerged(ranks);
+  }
+
+  @Test
+  void rowsAreWrittenBeforeALaterNearPartHasCome() {
+    split = Map.of(0, new int[] {0, ROWS[0]}, 3, new int[] {0, ROWS[3]});
+    uploads = uploads(0);
+    IntStream.range(0, BANKS).forEach(this::post);
+    List<byte[]> parts = uploads.getLast().parts();
+    CompletableFuture<byte[]> late = new CompletableFuture<>();
+    mail.put("3 " + Upload.partTopic(parts.size() - 1), late);
+    Tiling tiling = new Tiling(ROWS, 1);
+    Delivery delivery = delivery(() -> {});
+    int[][] ghosts = new Ghosts(Team.SOLO, layout(), tiling, delivery).tables(tiling);
+    try (Uploaded uploaded = new Uploaded(0, layout(), tiling, ghosts, delivery)) {
+      Strips strips = new Strips(SPEC, Team.SOLO, layout(), tiling, uploaded, delivery);
+      try (Aside<Strips.Written> writing = new Aside<>("writing", strips::write)) {
+        assertTrue(strips.isWritten(List.of(new Waves.Range(0, 2 * EdgePage.ROWS))));
+        late.completeExceptionally(new Aborted("the read failed"));
+        assertThrows(Aborted.class, writing::await);
+      }
+    }
+  }
+
+  private void assertMerged(int ranks) {
     IntStream.range(0, BANKS).forEach(this::post);
     LocalTeams.run(
         ranks,
@@ -98,7 +141,9 @@ class MergedTest {
           int entries = expected.entries();
           assertArrayEquals(neighbours(expected), neighbours(found));
           assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
-          assertEquals(expected.slots(), found.slots());
+          // A block that crosses ranks is in the halo before its edges are known.
+          int spare = split.isEmpty() ? 0 : ROWS[0];
+          assertEquals(expected.slots() + spare / 2.0, found.slots(), spare / 2.0);
           assertHaloIsServed(found);
           assertSightings(merged);
           assertPaidByOtherBanks(merged);
@@ -130,7 +175,8 @@ class MergedTest {
     mail.put(last, late);
     Tiling tiling = new Tiling(ROWS, 1);
     Ghosts ghosts = new Ghosts(Team.SOLO, layout(), tiling, delivery(() -> {}));
-    List<List<Waves.Range>> waves = new Waves(tiling, EdgePage.ROWS / 32).of(0);
+    List<List<Waves.Range>> waves =
+        new Waves(tiling, EdgePage.ROWS / 32, 8).of(0, tiling.stretches(0, v -> v));
     try (Uploaded uploaded =
         new Uploaded(0, layout(), tiling, ghosts.tables(tiling), delivery(() -> {}))) {
       List<Waves.Range> early =
@@ -187,9 +233,8 @@ class MergedTest {
           }
         };
     List<Upload> many = Collections.nCopies(210, Upload.open(uploads.getFirst().index(), 1, 0));
-    RoundSpec spec =
-        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), true, Weighting.AMOUNT);
-    Refusal refusal = assertThrows(Refusal.class, () -> AuditGraph.encode(spec, many, large));
+
+    Refusal refusal = assertThrows(Refusal.class, () -> AuditGraph.encode(SPEC, many, large));
     assertTrue(String.valueOf(refusal.getMessage()).contains("turn the audit off"));
   }
 
@@ -255,9 +300,9 @@ class MergedTest {
 
   private Merged merge(Team team) {
     Delivery delivery = delivery(() -> {});
-    Merged merged = Merged.of(team, delivery, Progress.NONE);
+    Merged merged = Merged.of(SPEC, team, delivery, Progress.NONE);
     List<Upload> indexes = indexes(layout());
-    Groundwork ahead = Groundwork.of(merged.graph(), 1);
+    Groundwork ahead = Groundwork.of(merged.graph(), 1, merged.survey());
     Groundwork patched = Patches.of(merged, indexes, delivery).map(ahead::patched).orElse(ahead);
     assertIsAsIfAnew(patched);
     return merged.patched(patched.graph(), indexes, delivery);
@@ -370,10 +415,20 @@ class MergedTest {
   private List<byte[]> pages(
       int bank, UploadHeader header, Roster roster, UnaryOperator<EdgePage> asSent) {
     int[] ghostStarts = header.ghostStarts();
-    return IntStream.range(0, EdgePage.count(ROWS[bank]))
-        .mapToObj(page -> page(bank, page * EdgePage.ROWS, ghostStarts))
-        .map(asSent)
-        .map(page -> page.encode(roster.blockStarts(), ghostStarts[BANKS]))
+    List<EdgePage> pages =
+        IntStream.range(0, EdgePage.count(ROWS[bank]))
+            .mapToObj(page -> page(bank, page * EdgePage.ROWS, ghostStarts))
+            .map(asSent)
+            .toList();
+    int[] blocks = split.get(bank);
+    if (blocks == null) {
+      return pages.stream()
+          .map(page -> page.encode(roster.blockStarts(), ghostStarts[BANKS]))
+          .toList();
+    }
+    List<SplitPage> parts =
+        pages.stream().map(page -> SplitPage.of(page, blocks, ghostStarts[BANKS])).toList();
+    return Stream.concat(parts.stream().map(SplitPage::far), parts.stream().map(SplitPage::near))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadTerms;
@@ -19,9 +20,10 @@ record Sealed(byte[] index, List<byte[]> parts) {
     List<byte[]> bodies = Stream.of(roster, pages, patch).flatMap(List::stream).toList();
     byte[] entries = Packed.join(bodies.stream().map(Upload::entry).toArray(byte[][]::new));
     long cut = header.peers().get(bank).cut();
+    boolean isSplit = !pages.isEmpty() && SplitPage.isFar(pages.getFirst());
+    UploadTerms.Pages form = isSplit ? UploadTerms.Pages.SPLIT : UploadTerms.Pages.WHOLE;
     return new Sealed(
-        Upload.index(
-            1, bank, header, entries, new UploadTerms(UploadTerms.Pages.WHOLE, patch.size())),
+        Upload.index(1, bank, header, entries, new UploadTerms(form, patch.size())),
         IntStream.range(0, bodies.size())
             .mapToObj(number -> Upload.part(1, bank, cut, number, bodies.get(number)))
             .toList());

@@ -30,7 +30,7 @@ import org.crosscut.protocol.wire.EdgePage;
  */
 public final class HubBench {
   private static final String LAST_STAGE = "score";
-  private static final String FIRST_AFTER_UPLOADS = "merge";
+  private static final String FIRST_AFTER_UPLOADS = "components";
   private static final double GIGA = 1e9;
   private static final double MEGA = 1e6;
 

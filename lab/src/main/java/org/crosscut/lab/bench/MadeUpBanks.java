@@ -16,12 +16,12 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.EarlierLabels;
-import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.PageBundles;
 import org.crosscut.protocol.wire.RosterPage;
+import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -135,15 +135,15 @@ final class MadeUpBanks implements Courier {
     return Upload.part(ROUND, bank, 1, number, body);
   }
 
-  /** The first layers have the pairs inside the bank. */
+  /** All far parts come first. */
   private byte[] layer(int bank, int number) {
     int pages = EdgePage.count(sample.rows());
     EdgePage page = sample.page(bank, number % pages);
     int targets = sample.header(bank, Map.of()).ghostStarts()[MadeUpSample.BANKS];
-    byte[] pairs = sample.pairs(page, number < pages).encodePairs(blockStarts, targets);
-    if (number < pages) return pairs;
+    SplitPage split = SplitPage.of(page, blockStarts, targets);
+    if (number >= pages) return split.near();
     edges.add(page.target().length);
-    return EdgeLayers.encodeRest(pairs, EdgeLayers.encodeWeights(page, sample.rows()));
+    return split.far();
   }
 
   private byte[] index(int bank) {
@@ -154,7 +154,7 @@ final class MadeUpBanks implements Courier {
       throw new Aborted("interrupted", e);
     }
     UploadHeader header = sample.header(bank, Map.of(UploadHeader.MEASURED, 0.0));
-    UploadTerms terms = new UploadTerms(UploadTerms.Pages.LAYERED, 0);
+    UploadTerms terms = new UploadTerms(UploadTerms.Pages.SPLIT, 0);
     return Upload.index(ROUND, bank, header, Packed.join(entries[bank]), terms);
   }
 

@@ -168,19 +168,6 @@ final class MadeUpSample {
     return new EdgePage(first, start, target.toIntArray(), step.toIntArray());
   }
 
-  /** Those of a page's pairs that lie inside its bank, or else the others. */
-  EdgePage pairs(EdgePage page, boolean inside) {
-    int[] start = new int[page.rows() + 1];
-    IntArrayList target = new IntArrayList(page.target().length);
-    for (int i = 0; i < page.rows(); i++) {
-      for (int e = page.start()[i]; e < page.start()[i + 1]; e++) {
-        if ((page.target()[e] < rows) == inside) target.add(page.target()[e]);
-      }
-      start[i + 1] = target.size();
-    }
-    return new EdgePage(page.firstRow(), start, target.toIntArray(), new int[0]);
-  }
-
   private void draw(int bank, int block, int row, SplittableRandom random, IntArrayList into) {
     int home = block % homes;
     if (block == home) {

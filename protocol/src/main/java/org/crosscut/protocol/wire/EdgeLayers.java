@@ -56,8 +56,16 @@ public record EdgeLayers(int index, int rows, int targets) {
         REST, 1, new ByteWriter().writeVarInt(addedPairs.length).toArray(), addedPairs, weights);
   }
 
+  /** Whether these bytes claim to be the first of a page's two parts. */
+  public static boolean isFirstOfTwo(byte[] part) {
+    return EdgePage.hasOnlyPairs(part) || SplitPage.isFar(part);
+  }
+
   /** {@code blockStarts} is told what {@link EdgePage#decode} tells it. */
   public EdgePage decode(List<byte[]> layers, IntConsumer blockStarts) {
+    if (SplitPage.isFar(layers.getFirst())) {
+      return new SplitPage(layers.getFirst(), layers.getLast()).whole(this, blockStarts);
+    }
     if (EdgePage.hasOnlyPairs(layers.getFirst())) {
       return decodeRest(decodePairs(layers.getFirst()), layers.getLast(), blockStarts);
     }

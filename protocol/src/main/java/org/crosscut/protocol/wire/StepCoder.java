@@ -46,10 +46,15 @@ record StepCoder(EdgePage page, int usualStep, int rows, int firstContext) {
   }
 
   static int checked(int step) {
-    if (step < WeightCode.MIN_STEP || step > WeightCode.MAX_STEP) {
+    if (outsideScale(step) < 0) {
       throw new FormatException("no weight has step " + step);
     }
     return step;
+  }
+
+  /** Negative if no weight has this step. */
+  static long outsideScale(long step) {
+    return (step - WeightCode.MIN_STEP) | (WeightCode.MAX_STEP - step);
   }
 
   private int context(int earlier, int e) {

@@ -31,7 +31,7 @@ public final class SymbolReader {
     codedAt = Integer.BYTES;
   }
 
-  private static byte[] padded(byte[] bytes) {
+  static byte[] padded(byte[] bytes) {
     return Arrays.copyOf(bytes, bytes.length + Long.BYTES);
   }
 
@@ -42,7 +42,7 @@ public final class SymbolReader {
 
   private void readTable(ByteReader in) {
     int context = in.readByte();
-    int[] counts = SymbolTables.read(in);
+    int[] counts = SymbolTables.read(in, SymbolCode.ALPHABET);
     remaining += Arrays.stream(counts).asLongStream().sum();
     ranges[context] = SymbolCode.ranges(counts);
     tokenOfSlot[context] = new byte[SymbolCode.FREQUENCY_TOTAL];
@@ -69,7 +69,7 @@ public final class SymbolReader {
     int count = SymbolCode.rawBits(token);
     long bits = (long) Packed.LONGS.get(raw, (int) (rawBitsRead >>> 3)) >>> (rawBitsRead & 7);
     rawBitsRead += count;
-    return SymbolCode.base(token) + ((int) bits & ((1 << count) - 1));
+    return (int) SymbolCode.base(token) + ((int) bits & ((1 << count) - 1));
   }
 
   /** A number that must be below {@code limit}. */

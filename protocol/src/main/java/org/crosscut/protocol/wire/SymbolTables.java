@@ -43,10 +43,10 @@ enum SymbolTables {
   }
 
   /** Reads either form. */
-  static int[] read(ByteReader in) {
+  static int[] read(ByteReader in, int alphabet) {
     int plainTokens = in.readVarInt();
     int tokens = plainTokens == 0 ? in.readVarInt() : plainTokens;
-    if (tokens < 1 || tokens > SymbolCode.ALPHABET) {
+    if (tokens < 1 || tokens > alphabet) {
       throw new FormatException("a table of symbols has " + tokens + " entries");
     }
     int[] counts = new int[tokens];

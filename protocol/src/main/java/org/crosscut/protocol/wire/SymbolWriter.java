@@ -1,7 +1,6 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Packed;
@@ -23,12 +22,6 @@ import org.crosscut.base.codec.Packed;
 public final class SymbolWriter {
   /** How many contexts, from the one given, {@link #putAscending} uses. */
   public static final int ASCENDING_CONTEXTS = 32;
-
-  /** By frequency f, just over 2^63 / f: close enough to divide any 32-bit state exactly. */
-  private static final long[] RECIPROCALS =
-      LongStream.rangeClosed(0, SymbolCode.FREQUENCY_TOTAL)
-          .map(frequency -> Long.divideUnsigned(1L << 63, Math.max(1, frequency)) + 1)
-          .toArray();
 
   private final int[][] counts = new int[SymbolCode.CONTEXTS][];
   private char[] symbols;
@@ -62,7 +55,7 @@ public final class SymbolWriter {
       grow();
     }
     symbols[size++] = (char) (context << Byte.SIZE | token);
-    long bits = pendingBits | (long) (value - SymbolCode.base(token)) << pendingCount;
+    long bits = pendingBits | (value - SymbolCode.base(token)) << pendingCount;
     int count = pendingCount + SymbolCode.rawBits(token);
     Packed.LONGS.set(raw, rawBytes, bits);
     rawBytes += count >>> 3;
@@ -137,16 +130,11 @@ public final class SymbolWriter {
     int state = SymbolCode.STATE_FLOOR;
     for (int i = size - 1; i >= 0; i--) {
       int range = ranges[symbols[i] >>> Byte.SIZE][symbols[i] & 0xff];
-      int frequency = range >>> Character.SIZE;
       // The word is always written and seldom kept, since a branch here would be a guess.
-      int due = (frequency - 1 - (state >>> (Integer.SIZE - SymbolCode.FREQUENCY_BITS))) >> 31;
+      int due = SymbolCode.isFull(state, range);
       SymbolCode.WORD.set(coded, at - Character.BYTES, (char) state);
       at -= due & Character.BYTES;
-      state >>>= due & Character.SIZE;
-      int quotient =
-          (int)
-              Math.unsignedMultiplyHigh(2 * Integer.toUnsignedLong(state), RECIPROCALS[frequency]);
-      state += quotient * (SymbolCode.FREQUENCY_TOTAL - frequency) + (range & 0xffff);
+      state = SymbolCode.push(state >>> (due & Character.SIZE), range);
     }
     for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
       coded[--at] = (byte) (state >>> shift);

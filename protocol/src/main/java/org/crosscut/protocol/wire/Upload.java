@@ -200,7 +200,9 @@ public final class Upload {
   }
 
   public int partsAPage() {
-    return terms.pages() == UploadTerms.Pages.LAYERED ? 2 : 1;
+    return terms.pages() == UploadTerms.Pages.LAYERED || terms.pages() == UploadTerms.Pages.SPLIT
+        ? 2
+        : 1;
   }
 
   public long bytes() {

@@ -9,15 +9,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 
 /**
- * What a bank says about its upload. It travels first without the errors, so that the hub can read
- * each part as it comes, and then whole in the index.
+ * What a bank says about its upload. It travels first without the errors, as an {@link
+ * Announcement}, and then whole in the index.
  *
  * <pre>
- * Ahead  = Envelope("upload-header", 1, Header)
  * Header = vertices:varint banks:varint Peer{banks}
  * Peer   = cut:varint ghosts:varint paid:varint
  * Errors = count:varint (name:string value:f64){count}      rounded up to hundredths
@@ -75,16 +73,11 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
 
   /** Leaves the errors out. */
   public byte[] encode() {
-    ByteWriter out = new ByteWriter();
-    write(out);
-    return Envelope.seal(TOPIC, 1, out.toArray());
+    return new Announcement(this, 0).encode();
   }
 
   public static UploadHeader decode(byte[] bytes) {
-    ByteReader in = Envelope.read(TOPIC, 1, bytes);
-    UploadHeader header = read(in);
-    in.expectEnd();
-    return header;
+    return Announcement.decode(bytes).header();
   }
 
   void write(ByteWriter out) {

@@ -15,8 +15,8 @@ import org.crosscut.base.codec.WeightCode;
  * Mend  = row:varint target:varint step:varint        the step counts from the lowest
  * </pre>
  *
- * <p>Only banks of release 0.6 send mends or provisional indexes. An index has {@code patches} from
- * version 5, which is written only if there are any.
+ * <p>Only banks of release 0.6 send layers, mends or provisional indexes. An index has {@code
+ * patches} from version 5, which is written only if there are any.
  *
  * @param mends the weights that a repair has changed since the pages left, in the order of a patch
  * @param isProvisional whether the sample is still being measured. Another index then follows on
@@ -33,7 +33,9 @@ public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional, 
     /** Each in two {@link EdgeLayers}. The parts are all first ones, and then all second ones. */
     LAYERED,
     /** Whole, on {@linkplain Upload#resentTopic other topics}, after those of a rejected sample. */
-    RESENT
+    RESENT,
+    /** Each as a {@link SplitPage}. The parts are all far ones, and then all near ones. */
+    SPLIT
   }
 
   /** The new weight of an edge between a row and a later one, as a step of {@link WeightCode}. */

@@ -4,13 +4,13 @@
  * beside them.
  *
  * <ul>
- *   <li>{@link org.crosscut.protocol.wire.UploadHeader}: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.Announcement}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank, first as support.
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.RosterPage}s and {@link org.crosscut.protocol.wire.EdgePage}s,
- *       in {@link org.crosscut.protocol.wire.EdgeLayers}, a {@link
- *       org.crosscut.protocol.wire.Patch}, and its {@link org.crosscut.protocol.wire.UploadTerms}:
- *       bank to hub.
+ *       each as a {@link org.crosscut.protocol.wire.SplitPage} or in {@link
+ *       org.crosscut.protocol.wire.EdgeLayers}, a {@link org.crosscut.protocol.wire.Patch}, and its
+ *       {@link org.crosscut.protocol.wire.UploadTerms}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels} and {@link
  *       org.crosscut.protocol.wire.EarlierRings}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment}: hub to bank.

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
@@ -111,6 +112,67 @@ class FormatsTest {
             .map(e -> page.target()[e])
             .toArray();
     return new EdgePage(page.firstRow(), start, target, new int[0]);
+  }
+
+  /** Some banks have billions of cells between two edges, and blocks beyond a page's reach. */
+  @Test
+  void aSplitPageHasEachEdgeInOnePart() {
+    forEachSeed(random -> {
+      int index = random.nextInt(3);
+      int first = index * EdgePage.ROWS;
+      boolean isLarge = random.nextInt(8) == 0;
+      int rows = first + 1 + (isLarge ? random.nextInt(1 << 22, 1 << 30) : random.nextInt(60));
+      int targets = rows + random.nextInt(isLarge ? 1 << 29 : 40);
+      EdgePage page =
+          isLarge ? sparsePage(random, first, rows, targets) : page(random, first, rows, targets);
+      int[] blockStarts = {0, 0, random.nextInt(first, Math.min(rows, first + 50_000)), rows};
+      SplitPage split = SplitPage.of(page, blockStarts, targets);
+      EdgeLayers layers = new EdgeLayers(index, rows, targets);
+      IntStream.Builder seen = IntStream.builder();
+      EdgePage read = layers.decode(List.of(split.far(), split.near()), seen);
+      assertArrayEquals(
+          LabelRuns.starts(blockStarts, first, first + page.rows()),
+          LabelRuns.starts(seen.build().toArray(), first, first + page.rows()));
+      assertArrayEquals(page.start(), read.start());
+      assertArrayEquals(page.target(), read.target());
+      assertArrayEquals(page.step(), read.step());
+      SplitPage.Reader reader = new SplitPage.Reader();
+      assertTruncationRefused(split.far(), bytes -> reader.readFar(bytes, layers));
+      assertTruncationRefused(split.near(), bytes -> reader.readNear(bytes, layers));
+    });
+  }
+
+  /** With a sound checksum, as a faulty bank would send it. */
+  @Test
+  void aSplitPageWithAWrongByteIsRefusedOrStaysInItsBank() {
+    forEachSeed(random -> {
+      EdgePage page = page(random, 0, 30, 50);
+      byte[] far = Envelope.open("edge-far", 1, SplitPage.of(page, new int[] {0, 9, 30}, 50).far());
+      far[random.nextInt(far.length)] ^= (byte) (1 << random.nextInt(8));
+      SplitPage.Reader reader = new SplitPage.Reader();
+      try {
+        reader.readFar(Envelope.seal("edge-far", 1, far), new EdgeLayers(0, 30, 50));
+      } catch (FormatException _) {
+        return;
+      }
+      for (int e = 0; e < reader.page().start()[30]; e++) {
+        assertTrue(
+            reader.source()[e] < reader.page().target()[e] && reader.page().target()[e] < 50);
+      }
+    });
+  }
+
+  private static EdgePage sparsePage(SplittableRandom random, int firstRow, int rows, int targets) {
+    int[] start = new int[Math.min(EdgePage.ROWS, rows - firstRow) + 1];
+    IntStream.Builder target = IntStream.builder();
+    for (int i = 0; i + 1 < start.length; i++) {
+      boolean pays = random.nextInt(4000) == 0;
+      int low = firstRow + i + 1;
+      if (pays) target.add(random.nextInt(low, low + 2 * SplitPage.MOST_REACH)).add(targets - 1);
+      start[i + 1] = start[i] + (pays ? 2 : 0);
+    }
+    return new EdgePage(
+        firstRow, start, target.build().toArray(), new int[start[start.length - 1]]);
   }
 
   @Test

@@ -1,10 +1,13 @@
 package org.crosscut.spectral.pass;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.GraphWriter;
 import org.crosscut.graph.Rows;
 
 /**
@@ -31,6 +34,48 @@ public final class Survey {
     this.degree = new char[slots];
     this.top = new char[graph.owned()];
     this.entriesInBin = Collectives.sum(graph.team(), graph.sumRows(BINS, this::measure));
+  }
+
+  private Survey(int owned, int slots) {
+    this.degree = new char[slots];
+    this.top = new char[owned];
+    this.entriesInBin = new double[BINS];
+  }
+
+  /** Makes what {@link #of} would, of a graph that is still being written. */
+  public static final class Ahead {
+    private final GraphWriter graph;
+    private final Survey survey;
+
+    public Ahead(GraphWriter graph) {
+      this.graph = graph;
+      this.survey = new Survey(graph.owned(), graph.slots());
+    }
+
+    /** Takes some published rows, from any thread. */
+    public void measure(int from, int to) {
+      Rows rows = graph.rows();
+      double[] bins = new double[BINS];
+      for (int first = from, end; first < to; first = end) {
+        end = first + Math.min(to - first, Graph.ROWS_A_CHUNK);
+        rows.read(first, end);
+        survey.measure(rows, first, end, bins);
+      }
+      synchronized (this) {
+        Arrays.setAll(survey.entriesInBin, bin -> survey.entriesInBin[bin] + bins[bin]);
+      }
+    }
+
+    /** Shares the degrees of measured rows, as by {@link GraphWriter#refresh}. Collective. */
+    public void share(IntPredicate isChosen) {
+      graph.refresh(survey.degree, isChosen);
+    }
+
+    /** Once all have been shared. Collective. */
+    public synchronized Survey finish(Team team) {
+      System.arraycopy(Collectives.sum(team, survey.entriesInBin), 0, survey.entriesInBin, 0, BINS);
+      return survey;
+    }
   }
 
   /** Of the owned vertices. Collective. */

@@ -1,0 +1,152 @@
+package org.crosscut.hub.round;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Aside;
+import org.crosscut.base.Method;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.GraphWriter;
+import org.crosscut.hub.round.Waves.Range;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.spectral.multilevel.HeadStart;
+import org.crosscut.spectral.pass.Survey;
+
+/**
+ * Writes and surveys a rank's rows, and searches their tiles, while their near parts arrive, in
+ * <em>strips</em> that one thread each walks along. Strips are taken as their parts come, which
+ * changes no row. Their degrees cross between ranks in {@link Waves}, so no message depends on that
+ * either.
+ */
+final class Strips {
+  /** A strip reads the parts before it in its block again, which is a tenth more at this length. */
+  private static final int MOST_ROWS = 1 << 20;
+
+  private static final int FEWEST_OF_A_RANK = 32;
+
+  /** A graph, and what has been found out about it on the way. */
+  record Written(Graph graph, Survey survey, HeadStart tiles) {}
+
+  private final Uploaded uploaded;
+  private final Parts parts;
+  private final NearParts near;
+  private final int first;
+  private final GraphWriter writer;
+  private final Survey.Ahead survey;
+  private final Pool<MergedRows> sorters;
+  private final List<List<Range>> waves;
+  private final HeadStart tiles;
+  private final boolean searchesTiles;
+
+  /** The rows of each become whole in order. */
+  private final int[] stretches;
+
+  private final int[] wholeUpTo;
+
+  /** The strips that have been written, by their first row. */
+  private final Map<Integer, Range> done = new HashMap<>();
+
+  private boolean hasEnded;
+
+  /** Waits for all far parts, and for every rank to have their edges. Collective. */
+  Strips(RoundSpec spec, Team team, Layout layout, Tiling tiling, Uploaded uploaded, Parts parts) {
+    this.uploaded = uploaded;
+    this.parts = parts;
+    this.first = tiling.vertices().first(team.rank());
+    Reversed reversed = new Reversed(team, tiling, uploaded);
+    this.near = new NearParts(team, layout, tiling, uploaded);
+    near.addNeighbours(reversed.neighbours());
+    long nearEntries = near.isEmpty() ? 0 : 8L * tiling.vertices().count(team.rank());
+    long entries = uploaded.count() + reversed.count() + nearEntries;
+    this.writer = new GraphWriter(team, tiling.vertices(), reversed.neighbours(), entries);
+    this.survey = new Survey.Ahead(writer);
+    this.sorters =
+        new Pool<>(() -> new MergedRows(uploaded, reversed, new NearEntries(near, first), first));
+    int share = Integer.highestOneBit(tiling.vertices().total() / team.size() / FEWEST_OF_A_RANK);
+    this.stretches =
+        tiling.stretches(
+            team.rank(),
+            v ->
+                Math.ceilDiv(near.beyondReach(first + v) - first, GraphWriter.STRETCH)
+                    * GraphWriter.STRETCH);
+    this.wholeUpTo = stretches.clone();
+    this.waves =
+        new Waves(tiling, Math.clamp(share, GraphWriter.STRETCH, MOST_ROWS), 1)
+            .of(team.rank(), stretches);
+    this.tiles = new HeadStart(stretches, tiling.vertices().total(), spec.k(), spec.seed());
+    this.searchesTiles = spec.method() == Method.MULTILEVEL && spec.k() > 1;
+  }
+
+  /** Collective. */
+  Written write() {
+    Aside<Boolean> writing = new Aside<>("rows", this::writeAll);
+    try {
+      for (List<Range> wave : waves) {
+        if (!isWritten(wave)) writing.await();
+        survey.share(v -> wave.stream().anyMatch(strip -> v >= strip.from() && v < strip.to()));
+      }
+      writing.await();
+    } finally {
+      writing.stop();
+    }
+    Graph graph = writer.finish();
+    return new Written(graph, survey.finish(graph.team()), tiles);
+  }
+
+  private boolean writeAll() {
+    try {
+      List<Range> waiting = new ArrayList<>(waves.stream().flatMap(List::stream).toList());
+      while (!waiting.isEmpty()) {
+        List<Range> ready =
+            uploaded
+                .awaitSome(
+                    waiting, strip -> near.haveCome(first + strip.from(), first + strip.to()))
+                .stream()
+                .limit(4L * Parallel.threads())
+                .toList();
+        waiting.removeAll(ready);
+        ready.forEach(strip -> near.borrow(first + strip.from(), parts));
+        Parallel.forEach(ready.size(), i -> sorters.use(rows -> rows.write(ready.get(i), writer)));
+        writer.publish();
+        Parallel.forEach(ready.size(), i -> survey.measure(ready.get(i).from(), ready.get(i).to()));
+        tell(() -> ready.forEach(strip -> done.put(strip.from(), strip)));
+        if (searchesTiles) Parallel.forEach(stretches.length - 1, this::search);
+      }
+      uploaded.awaitAll();
+      return true;
+    } finally {
+      tell(() -> hasEnded = true);
+    }
+  }
+
+  private void search(int stretch) {
+    int before = wholeUpTo[stretch];
+    for (Range next;
+        wholeUpTo[stretch] < stretches[stretch + 1]
+            && (next = done.get(wholeUpTo[stretch])) != null; ) {
+      wholeUpTo[stretch] = next.to();
+    }
+    if (wholeUpTo[stretch] > before) tiles.advance(stretch, wholeUpTo[stretch], writer::rows);
+  }
+
+  private synchronized void tell(Runnable change) {
+    change.run();
+    notifyAll();
+  }
+
+  /** Waits until it is, or the writing has failed. */
+  synchronized boolean isWritten(List<Range> wave) {
+    try {
+      while (!hasEnded && !wave.stream().allMatch(done::containsValue)) wait();
+      return wave.stream().allMatch(done::containsValue);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
+  }
+}
