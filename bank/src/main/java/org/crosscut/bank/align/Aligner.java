@@ -22,17 +22,10 @@ import org.crosscut.protocol.Courier;
  * A bank sends all of a step's questions before it waits for anything of that step, so no two can
  * wait for each other.
  *
- * @param speaks whether this rank sends the bank's messages. The others hear the same replies, and
- *     so come to the same result.
  * @param rolls by bank, the ghosts there; for this bank, all its accounts in the dictionary
  */
 public record Aligner(
-    Courier courier,
-    boolean speaks,
-    int bank,
-    KeyedHash hasher,
-    List<Roll> rolls,
-    NameSource names) {
+    Courier courier, int bank, KeyedHash hasher, List<Roll> rolls, NameSource names) {
   private static final String OFFER = "align/offer";
   private static final int BYTES_HEARD_AT_ONCE = 1 << 20;
 
@@ -61,9 +54,9 @@ public record Aligner(
    * @param mirrored gives, by peer, the places that its mirrors pay, ascending
    */
   public Alignment run(BitSet vertices, Supplier<List<int[]>> mirrored, Outlook outlook) {
-    int firstAdded = names.firstId(names.pages());
-    List<PayerSide> payers = speaks ? offer() : List.of();
-    if (speaks) courier.vouch(vertices.cardinality());
+    int firstAdded = names.ids();
+    List<PayerSide> payers = offer();
+    courier.vouch(vertices.cardinality());
     List<int[]> guesses = new ArrayList<>(mirrored.get());
     List<Map<Slice, Tally>> offers = new ArrayList<>();
     fromPeers(courier, bank, rolls.size(), OFFER).forEach(offer -> offers.add(Tally.decode(offer)));
@@ -84,7 +77,7 @@ public record Aligner(
         Parallel.map(
             offers.size(),
             peer -> guess(peer, offers.get(peer), guesses.set(peer, new int[0]), unknown, census));
-    Runnable vouch = speaks ? () -> courier.vouch(census.vertices()) : () -> {};
+    Runnable vouch = () -> courier.vouch(census.vertices());
     vouch.run();
     converse(payees.stream().flatMap(List::stream).toList(), payers, vouch);
     return Alignment.of(own, vertices, unknown, payees, firstAdded);
@@ -140,7 +133,7 @@ public record Aligner(
 
   /** Returns those that expect a reply. */
   private List<PayeeSide> ask(int step, List<PayeeSide> payees) {
-    for (PayeeSide payee : speaks ? payees : List.<PayeeSide>of()) {
+    for (PayeeSide payee : payees) {
       courier.send(
           payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
     }
@@ -184,7 +177,7 @@ public record Aligner(
         Parallel.map(asked.size(), i -> asked.get(i).named(requests.get(i)).toArray());
     // The names that a peer lacks are mostly the newest.
     int first = ids.stream().flatMapToInt(Arrays::stream).min().orElse(Integer.MAX_VALUE);
-    int[] answerOfId = new int[Math.max(0, names.firstId(names.pages()) - first)];
+    int[] answerOfId = new int[Math.max(0, names.ids() - first)];
     Arrays.fill(answerOfId, -1);
     for (int i = 0; i < ids.size(); i++) {
       for (int id : ids.get(i)) answerOfId[id - first] = i;

@@ -11,6 +11,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Courier;
 
 /**
@@ -47,6 +48,11 @@ public record Greeting(long cut, byte[] key) {
 
   public KeyedHash hasher() {
     return new KeyedHash(key);
+  }
+
+  /** Random bits that follow from the key, and tell nothing of it. */
+  public long coins() {
+    return (long) Packed.LONGS.get(keyFor("coins", key, 0), 0);
   }
 
   /** Sends this, the greeting of {@code bank}, to all the others. */

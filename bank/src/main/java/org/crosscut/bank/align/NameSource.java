@@ -46,12 +46,17 @@ public final class NameSource implements AutoCloseable {
   }
 
   /** Gives these the next ids. */
-  synchronized void add(List<byte[]> names) {
+  public synchronized void add(List<byte[]> names) {
     if (names.isEmpty()) return;
     if (added == null) added = new Spill();
     added.append(ByteBuffer.wrap(Segments.write(new ByteWriter(), names).toArray()));
     offsets.add(added.size());
     firstId.add(firstId.topInt() + names.size());
+  }
+
+  /** All ids are below this. */
+  public synchronized int ids() {
+    return firstId.topInt();
   }
 
   synchronized int pages() {

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,17 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.NameBins;
+import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.round.HeapShelf;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.names.Directory;
+import org.crosscut.bank.round.names.Naming;
+import org.crosscut.bank.round.names.Numbers;
 import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.LocalTeams;
@@ -83,9 +86,6 @@ class AlignmentTest {
         for (double missing : new double[] {0, 0.01, 0.5, 1}) {
           World world = new World(accounts, receiveOnly, missing, missing < 0.5 ? 25 : 0);
           assertEquals(expected, align(world, round, new Switchboard()), world.toString());
-          if (accounts > 1 && receiveOnly > 0) {
-            assertEquals(expected, align(world, round, new Switchboard(), 3), "in teams " + world);
-          }
         }
       }
     }
@@ -192,12 +192,6 @@ class AlignmentTest {
   }
 
   private List<Named> align(World world, long round, Switchboard board) throws IOException {
-    return align(world, round, board, 1);
-  }
-
-  /** With several ranks, the banks have teams of unequal sizes. */
-  private List<Named> align(World world, long round, Switchboard board, int mostRanks)
-      throws IOException {
     RoundSpec spec =
         new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
     Path root = Files.createTempDirectory(folder, "ledgers");
@@ -210,31 +204,19 @@ class AlignmentTest {
             try (LocalLedger ledger = new LocalLedger(root.resolve("b" + bank), BANKS, bank)) {
               List<End> ends = fill(ledger, world, bank);
               Snapshot snapshot = ledger.cut();
-              BitSet live = live(snapshot.accounts(), ends);
-              long[] vouched = new long[1 + bank % mostRanks];
-              List<Named> byRank =
-                  LocalTeams.run(
-                      vouched.length,
-                      rank -> {
-                        Courier counting = counting(board.courier(bank), vouched, rank.rank());
-                        Greeting greeting = Greeting.of(new byte[] {(byte) bank}, round, 1);
-                        Voters voters = new LocalVoters(snapshot, null, Map.of());
-                        return named(
-                            Directory.read(
-                                rank,
-                                spec,
-                                bank,
-                                greeting,
-                                counting,
-                                voters,
-                                snapshot.accounts().size()),
-                            bank,
-                            live);
-                      });
-              Named named = byRank.getFirst();
-              assertEquals(named, byRank.getLast(), "what two ranks have");
-              assertEquals(
-                  named.own().size(), Arrays.stream(vouched).sum(), "vertices vouched for");
+              long[] vouched = new long[1];
+              Courier counting = counting(board.courier(bank), vouched);
+              Brief brief = Brief.of(spec, snapshot, new byte[] {(byte) bank}, null, List.of());
+              Voters voters = new LocalVoters(snapshot, null, Map.of());
+              Numbers numbers = numbers(snapshot.accounts(), ends, bank);
+              HeapShelf shelf = new HeapShelf();
+              Named named;
+              try (Aside<RowMap> map =
+                  new Aside<>("range", () -> RowMap.hear(shelf, numbers, voters))) {
+                Naming.run(spec, bank, brief, counting, voters, shelf, Progress.NONE);
+                named = named(map.await());
+              }
+              assertEquals(named.own().size(), vouched[0], "vertices vouched for");
               return named;
             } catch (RuntimeException e) {
               // As on real nodes, one bank's failure calls the attempt off for those that wait.
@@ -248,8 +230,8 @@ class AlignmentTest {
     }
   }
 
-  /** Notes the most vertices that the rank ever vouches for. */
-  private static Courier counting(Courier courier, long[] vouched, int rank) {
+  /** Notes the most vertices that the bank ever vouches for. */
+  private static Courier counting(Courier courier, long[] vouched) {
     return new Courier() {
       @Override
       public void send(int site, String topic, byte[] body) {
@@ -263,7 +245,7 @@ class AlignmentTest {
 
       @Override
       public void vouch(long vertices) {
-        vouched[rank] = Math.max(vouched[rank], vertices);
+        vouched[0] = Math.max(vouched[0], vertices);
       }
     };
   }
@@ -291,22 +273,27 @@ class AlignmentTest {
     return ends;
   }
 
-  private static BitSet live(Accounts accounts, List<End> ends) {
-    BitSet live = new BitSet();
-    ends.forEach(end -> live.set(accounts.find(end.bank(), end.name().getBytes(UTF_8))));
-    return live;
+  /** The share has one piece, in the order of the rows' arrival, with a spare after each vertex. */
+  private static Numbers numbers(Accounts accounts, List<End> ends, int bank) {
+    int[] vertex = new int[accounts.size()];
+    Arrays.fill(vertex, -1);
+    int own = 2 * (int) ends.stream().filter(end -> end.bank() == bank).count();
+    int[] next = {0, own};
+    for (End end : ends) {
+      int id = accounts.find(end.bank(), end.name().getBytes(UTF_8));
+      vertex[id] = (next[end.bank() == bank ? 0 : 1] += 2) - 2;
+    }
+    // An account that only peers pay may have a vertex from an earlier day.
+    for (int id = 0, spare = 1; id < vertex.length && spare < own; id += 2) {
+      if (vertex[id] < 0) vertex[id] = (spare += 2) - 2;
+    }
+    long[] live = new long[Math.ceilDiv(next[1], Long.SIZE)];
+    Arrays.fill(live, 0x5555555555555555L);
+    return new Numbers(vertex, live, new int[] {0, own}, next[1]);
   }
 
-  /** The share has one block, and its ghosts stand in the reverse of their order. */
-  private static Named named(Directory directory, int bank, BitSet live) {
-    int[] vertex = new int[directory.accounts()];
-    int own = 0;
-    int ghost = live.cardinality();
-    Arrays.setAll(vertex, id -> live.get(id) ? 0 : -1);
-    for (int id : directory.sort(vertex)) {
-      vertex[id] = !live.get(id) ? -1 : directory.holder(id) == bank ? own++ : --ghost;
-    }
-    try (RowMap map = directory.align(vertex, new int[] {0, own}, (_, _) -> {}).await();
+  private static Named named(RowMap heard) {
+    try (RowMap map = heard;
         NameBins bins = new NameBins(map.names(), map::seatOfId, 1, (_, _, _, _) -> 0)) {
       NameBins.Bin all = bins.read(0);
       String[] bySeat = new String[map.seats()];

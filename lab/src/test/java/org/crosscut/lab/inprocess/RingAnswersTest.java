@@ -221,12 +221,13 @@ class RingAnswersTest {
     ringBesideTowns();
     Outcome first = round(3);
     Trail begun = trail(first, RING);
-    IntStream.range(0, 300).forEach(n -> pay(RING + n % 6, n, 1000));
+    // Two members join each town. A town that chance gave three would have absorbed the ring.
+    IntStream.range(0, 300).forEach(n -> pay(RING + n / 50, n, 1000));
     cycle(RING + 30, 6, 9000);
     for (int night = 0; night < 3; night++) {
       assertFalse(round(3).trails().stream().anyMatch(trail -> trail.id().equals(begun.id())));
     }
-    IntStream.range(0, 300).forEach(n -> pay(RING + n % 6, n, -1000));
+    IntStream.range(0, 300).forEach(n -> pay(RING + n / 50, n, -1000));
     pay(RING + 5, RING + 7, 9000);
     pay(RING + 7, RING, 9000);
     Trail back = trail(round(3), RING);

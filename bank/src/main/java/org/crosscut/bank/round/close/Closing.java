@@ -46,7 +46,7 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
   public Optional<BankResult> run() {
     Brief.Earlier earlier = brief.earlier();
     progress.stage("label table");
-    post.map().takeIdsBack();
+    post.map().prepareClose();
     try (TableDraft table =
         new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
       NonMembers nonMembers = new NonMembers(post, voters, share.residue());
@@ -125,7 +125,12 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
       ShareSums sums =
           new ShareSums(share.pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
       try (Aside<RingEvidence> evidence =
-          after(begun, "payers' payments", some -> some.withPayers(sums.payersOfWatchedGhosts()))) {
+          after(
+              begun,
+              "payers' payments",
+              some ->
+                  some.withPayers(
+                      sums.payersOfWatchedGhosts().map(v -> post.map().seatOfVertex()[v])))) {
         double[] fields = new double[TallySums.FIELDS * list.tallies()];
         double[] parts = new double[fields.length];
         nonMembers.addTo(list, fields, parts);

@@ -32,7 +32,7 @@ final class NonMembers {
   private final AtomicIntegerArray checksums = new AtomicIntegerArray(Residue.BUCKETS);
   private final boolean hasAny;
 
-  // Whether this rank's shards have pairs, or mirrors, with a bank that has left.
+  // Whether any pair, or a mirror in this rank's shards, is with a bank that has left.
   private final boolean paysStrangers;
   private volatile boolean isPaidByStrangers;
 

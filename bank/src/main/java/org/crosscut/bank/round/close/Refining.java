@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
@@ -57,14 +56,13 @@ final class Refining {
       RawRefinement.refineInPlace(
           rows,
           label,
-          Arrays.copyOf(holds.await(), pairs.own()),
+          post.map().toVertices(holds.await()),
           rows.open,
           rows.busy,
           totals,
           post.spec().seed());
     }
-    System.arraycopy(given, 0, byRow, 0, given.length);
-    System.arraycopy(label, 0, byRow, 0, pairs.own());
+    post.map().toRows(label, given, byRow);
     hub.sendChanges(assigned.byRow(), byRow);
     return new Refined(assigned.limit(), byRow, label);
   }

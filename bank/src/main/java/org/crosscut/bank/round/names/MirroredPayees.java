@@ -9,6 +9,7 @@ import org.crosscut.base.Pool;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.ShardReader;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.RoundSpec;
 
 /**
  * The accounts that each peer pays, going by the mirrors.
@@ -17,7 +18,7 @@ import org.crosscut.ledger.Snapshot;
  * @param accounts the dictionary's size
  */
 @SuppressWarnings("ArrayRecordComponent")
-record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, int accounts) {
+record MirroredPayees(Voters voters, RoundSpec spec, int[] own, int accounts) {
 
   /** Their places in {@link #own}, ascending. */
   List<int[]> byPeer() {
@@ -36,7 +37,7 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
         Parallel.map(
             Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard, placeOf)));
     return Parallel.map(
-        banks,
+        spec.hub(),
         peer -> {
           long[] isPaid = new long[Math.ceilDiv(own.length, Long.SIZE)];
           int count = 0;
@@ -63,8 +64,9 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
   /** By peer, the places of one shard. */
   private int[][] read(ShardReader reader, int shard, int[] placeOf) {
     IntArrayList[] lines =
-        Stream.generate(IntArrayList::new).limit(banks).toArray(IntArrayList[]::new);
+        Stream.generate(IntArrayList::new).limit(spec.hub()).toArray(IntArrayList[]::new);
     int first = firstOf(shard);
+    int[] placeOfNumber = Directory.placesOfNumbers(spec);
     reader.forEachMirrored(
         voters.mirrors(shard),
         (number, id) -> {

@@ -1,86 +1,80 @@
 package org.crosscut.bank.round.names;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.bank.align.Roll;
+import org.crosscut.bank.round.build.Bits;
 import org.crosscut.base.Counts;
 import org.crosscut.base.HashOrder;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Names;
 
 /**
  * A {@link Directory}'s accounts in the order of pseudonyms. Each bank's are dealt into bins, which
- * are equal ranges of the hash, and each bin is sorted within the cache. All that is known of an
- * account travels with it, so nothing need be looked up by id afterwards.
+ * are equal ranges of the hash, and each bin is sorted within the cache.
  */
 final class Rolls {
   private static final int ACCOUNTS_A_BIN = 1 << 15;
   private static final int LEAST_GRAIN = 1 << 16;
   private static final int MOST_CHUNKS = 64;
 
-  private final int[] first;
-  private final int[] ids;
-  private final int[] tags;
-
   // By bank.
+  private final int[][] ids;
   private final long[][] hashes;
   private final int[][] checks;
   private final int[] bins;
   private final int[] firstBin;
 
-  /** The arrays are by id. Other banks' accounts with a negative tag lose their holder. */
-  Rolls(int self, int banks, short[] holder, long[] hash, int[] check, int[] tag) {
-    int grain = Math.max(LEAST_GRAIN, Math.ceilDiv(holder.length, MOST_CHUNKS));
-    int[] sizes = new int[banks + 1];
-    for (int[] some :
-        Parallel.mapRanges(
-            holder.length, grain, (from, to) -> choose(self, banks, holder, tag, from, to))) {
-      for (int bank = 0; bank < banks; bank++) sizes[bank] += some[bank + 1];
-    }
-    this.first = sizes.clone();
-    int total = Counts.toStartsInPlace(first);
-    this.hashes = new long[banks][];
-    this.checks = new int[banks][];
-    int[][] columns = new int[2][];
-    // Fresh memory is slow, so all cores fetch it, the largest parts first.
-    Parallel.forEach(
-        columns.length + 2 * banks,
-        i -> {
-          int bank = Math.floorMod(self + i / 2 - 1, banks);
-          if (i < columns.length) columns[i] = new int[total];
-          else if (i % 2 == 0) hashes[bank] = new long[sizes[bank]];
-          else checks[bank] = new int[sizes[bank]];
-        });
-    this.ids = columns[0];
-    this.tags = columns[1];
-    this.bins = Arrays.stream(sizes).map(size -> Math.ceilDiv(size, ACCOUNTS_A_BIN)).toArray();
-    this.firstBin = bins.clone();
-    int[] starts = new int[Counts.toStartsInPlace(firstBin) + 1];
-    int[][] next =
-        Parallel.mapRanges(holder.length, grain, (from, to) -> count(holder, hash, from, to))
-            .toArray(int[][]::new);
-    int[] bankOfBin = new int[starts.length - 1];
-    for (int bin = 0, bank = 0; bin < bankOfBin.length; bin++) {
-      starts[bin + 1] = Counts.toStartsInPlace(next, bin, starts[bin]);
-      while (firstBin[bank + 1] <= bin) bank++;
-      bankOfBin[bin] = bank;
-    }
-    Parallel.forRange(
-        holder.length,
-        grain,
-        (from, to) -> deal(holder, hash, check, tag, from, to, next[from / grain]));
-    Parallel.forEach(bankOfBin.length, bin -> sort(bankOfBin[bin], starts[bin], starts[bin + 1]));
+  /** By bank. */
+  static List<Roll> of(Directory all, int self, int banks) {
+    Rolls rolls = new Rolls(all, self, banks);
+    return IntStream.range(0, banks)
+        .mapToObj(bank -> new Roll(rolls.ids[bank], rolls.hashes[bank], rolls.checks[bank]))
+        .toList();
   }
 
-  /** Returns how many each bank has, by one more than its place. */
-  private static int[] choose(int self, int banks, short[] holder, int[] tag, int from, int to) {
+  private Rolls(Directory all, int self, int banks) {
+    int accounts = all.holder.length;
+    int grain = Math.max(LEAST_GRAIN, Math.ceilDiv(accounts, MOST_CHUNKS));
     int[] sizes = new int[banks + 1];
-    for (int id = from; id < to; id++) {
-      if (tag[id] < 0 && holder[id] != self) holder[id] = -1;
-      sizes[holder[id] + 1]++;
+    for (int[] some :
+        Parallel.mapRanges(accounts, grain, (from, to) -> sizes(banks, all.holder, from, to))) {
+      for (int bank = 0; bank < banks; bank++) sizes[bank] += some[bank + 1];
     }
+    this.ids = new int[banks][];
+    this.hashes = new long[banks][];
+    this.checks = new int[banks][];
+    // Fresh memory is slow, so all cores fetch it, the largest parts first.
+    Parallel.forEach(
+        3 * banks,
+        i -> {
+          int bank = (self + i / 3) % banks;
+          if (i % 3 == 0) hashes[bank] = new long[sizes[bank]];
+          else (i % 3 == 1 ? ids : checks)[bank] = new int[sizes[bank]];
+        });
+    this.bins = Arrays.stream(sizes).map(size -> Math.ceilDiv(size, ACCOUNTS_A_BIN)).toArray();
+    this.firstBin = bins.clone();
+    int[] bankOfBin = new int[Counts.toStartsInPlace(firstBin)];
+    int[][] next =
+        Parallel.mapRanges(accounts, grain, (from, to) -> count(all.holder, all.hash, from, to))
+            .toArray(int[][]::new);
+    int[] starts = new int[bankOfBin.length];
+    int[] ends = new int[bankOfBin.length];
+    for (int bin = 0, bank = 0; bin < bankOfBin.length; bin++) {
+      while (firstBin[bank + 1] <= bin) bank++;
+      bankOfBin[bin] = bank;
+      starts[bin] = bin == firstBin[bank] ? 0 : ends[bin - 1];
+      ends[bin] = Counts.toStartsInPlace(next, bin, starts[bin]);
+    }
+    Parallel.forRange(accounts, grain, (from, to) -> deal(all, from, to, next[from / grain]));
+    Parallel.forEach(bankOfBin.length, bin -> sort(bankOfBin[bin], starts[bin], ends[bin]));
+  }
+
+  /** How many each bank has, by one more than its place. */
+  private static int[] sizes(int banks, short[] holder, int from, int to) {
+    int[] sizes = new int[banks + 1];
+    for (int id = from; id < to; id++) sizes[holder[id] + 1]++;
     return sizes;
   }
 
@@ -96,32 +90,28 @@ final class Rolls {
     return counts;
   }
 
-  private void deal(
-      short[] holder, long[] hash, int[] check, int[] tag, int from, int to, int[] next) {
+  private void deal(Directory all, int from, int to, int[] next) {
     for (int id = from; id < to; id++) {
-      int bank = holder[id];
+      int bank = all.holder[id];
       if (bank < 0) continue;
-      int place = next[binOf(bank, hash[id])]++;
-      ids[place] = id;
-      tags[place] = tag[id];
-      hashes[bank][place - first[bank]] = hash[id];
-      checks[bank][place - first[bank]] = check[id];
+      int place = next[binOf(bank, all.hash[id])]++;
+      ids[bank][place] = id;
+      hashes[bank][place] = all.hash[id];
+      checks[bank][place] = all.check[id];
     }
   }
 
   private void sort(int bank, int from, int to) {
-    int at = from - first[bank];
-    long[] hash = Arrays.copyOfRange(hashes[bank], at, at + to - from);
+    long[] hash = Arrays.copyOfRange(hashes[bank], from, to);
     int[] check = checks[bank];
     long[] alongRange = new long[hash.length];
     for (int i = 0; i < hash.length; i++) alongRange[i] = hash[i] * bins[bank];
     int[] order =
-        HashOrder.sort(alongRange, (a, b) -> Integer.compare(check[at + a], check[at + b]));
+        HashOrder.sort(alongRange, (a, b) -> Integer.compare(check[from + a], check[from + b]));
     long[] sorted = hashes[bank];
-    for (int i = 0; i < order.length; i++) sorted[at + i] = hash[order[i]];
-    permute(check, at, order);
-    permute(ids, from, order);
-    permute(tags, from, order);
+    for (int i = 0; i < order.length; i++) sorted[from + i] = hash[order[i]];
+    permute(check, from, order);
+    permute(ids[bank], from, order);
   }
 
   private static void permute(int[] values, int from, int[] order) {
@@ -129,21 +119,20 @@ final class Rolls {
     for (int i = 0; i < order.length; i++) values[from + i] = before[order[i]];
   }
 
-  int[] ids() {
-    return ids;
-  }
-
-  List<Roll> byBank() {
-    return Parallel.map(
-        hashes.length,
-        bank ->
-            new Roll(
-                Arrays.copyOfRange(ids, first[bank], first[bank + 1]), hashes[bank], checks[bank]));
-  }
-
-  /** The places in a bank's roll whose tags are not negative. */
-  BitSet tagged(int bank) {
-    int from = first[bank];
-    return Indices.setWhere(first[bank + 1] - from, place -> tags[from + place] >= 0);
+  /** Those whose ids are in the set. It uses the roll up. */
+  static Roll among(Roll roll, long[] live) {
+    int[] id = roll.id();
+    long[] hash = roll.hash();
+    int[] check = roll.check();
+    int size = 0;
+    for (int place = 0; place < id.length; place++) {
+      if (!Bits.has(live, id[place])) continue;
+      id[size] = id[place];
+      hash[size] = hash[place];
+      check[size++] = check[place];
+    }
+    return size == id.length
+        ? roll
+        : new Roll(Arrays.copyOf(id, size), Arrays.copyOf(hash, size), Arrays.copyOf(check, size));
   }
 }

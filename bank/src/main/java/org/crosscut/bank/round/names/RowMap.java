@@ -2,158 +2,104 @@ package org.crosscut.bank.round.names;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.NameSource;
-import org.crosscut.base.Indices;
+import org.crosscut.bank.round.Shelf;
+import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.files.MemorySpill;
-import org.crosscut.bsp.Owners;
-import org.crosscut.bsp.Partition;
-import org.crosscut.graph.Tables;
-import org.crosscut.protocol.wire.Roster;
-import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins a share's vertices to the numbering that the other sites know. Every rank has all of it.
+ * Joins a share's vertices to the numbering that the other sites know. Every range has all of it.
  *
  * <p>A <em>seat</em> is a row of the bank's roster or, from the number of rows on, a place in its
- * lists of ghosts. An own account's row is its vertex. Accounts that only other banks pay are in no
- * pair of the share, and have the last rows as a block of their own.
+ * lists of ghosts. Rows go piece by piece, and within a piece by this round's pseudonyms. Accounts
+ * that only other banks pay are in no pair of the share, and have the last rows as a block of their
+ * own. A row's <em>slot</em> is its vertex, and those <em>late</em> rows have the slots after the
+ * own vertices.
  */
 public final class RowMap implements AutoCloseable {
   private static final int GRAIN = 1 << 16;
 
-  private final List<Long> cuts;
+  private final Seating seating;
+  private final Numbers numbers;
   private final NameSource names;
-  private final int ledgerIds;
-  private final int own;
+  private final int[] seatOfVertex;
   private final int rows;
-  private final int[] blockStarts;
+  private final int firstLateRow;
 
   /** Each peer's first seat, and then the number of seats. */
   private final int[] ghostStarts;
 
-  // Of ghosts, counted from the first one's vertex and seat.
-  private final int[] seatOfGhost;
-  private final int[] vertexOfGhost;
-
-  // Of the rows with no vertex.
-  private final int[] idOfLateRow;
   private final Int2IntMap lateRowOfId;
+  private volatile @Nullable ForClose forClose;
 
-  private final int[][] paid;
-  private final List<byte[]> rosterPages;
+  /** What is not in the heap at the sampler's peak. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record ForClose(int[] idOfVertex, int[][] paidRows) {}
 
-  // Neither is in the heap at the sampler's peak.
-  private int[] vertexOfId;
-  private int[] idOfVertex = {};
-  private @Nullable MemorySpill idsAside;
-
-  /** {@code ghosts} has each peer's list as ids. */
-  RowMap(
-      List<Long> cuts,
-      NameSource names,
-      int[] vertexOfId,
-      int[] ownBlocks,
-      Alignment agreed,
-      int[][] ghosts) {
-    this.cuts = cuts;
+  private RowMap(Seating seating, NameSource names) {
+    this.seating = seating;
+    this.numbers = seating.numbers;
     this.names = names;
-    this.vertexOfId = vertexOfId;
-    this.ledgerIds = vertexOfId.length;
-    this.own = ownBlocks[ownBlocks.length - 1];
-    this.rows = agreed.id().length;
-    this.blockStarts = Arrays.copyOf(ownBlocks, ownBlocks.length + 1);
-    blockStarts[ownBlocks.length] = rows;
-
-    int[] rowOf = vertices(agreed.id());
-    int[] late = Indices.where(rows, pseudonym -> rowOf[pseudonym] < 0);
-    this.idOfLateRow = Tables.select(agreed.id(), late);
-    this.lateRowOfId = new Int2IntOpenHashMap(late.length);
-    lateRowOfId.defaultReturnValue(-1);
-    for (int i = 0; i < late.length; i++) {
-      rowOf[late[i]] = own + i;
-      lateRowOfId.put(idOfLateRow[i], own + i);
-    }
-    this.rosterPages = encodeRoster(rowOf, agreed.paidBy());
-    this.paid = agreed.paidBy();
-    Parallel.forEach(paid.length, peer -> paid[peer] = Tables.select(rowOf, paid[peer]));
-
-    this.ghostStarts = new int[ghosts.length + 1];
+    this.seatOfVertex = seating.seatOfVertex;
+    this.rows = seating.slotOfRow.length;
+    this.firstLateRow = rows - seating.idOfLateRow.length;
+    this.ghostStarts = new int[seating.ghosts.length + 1];
     Arrays.setAll(
-        ghostStarts, i -> i == 0 ? rows : Math.addExact(ghostStarts[i - 1], ghosts[i - 1].length));
-    this.vertexOfGhost = vertices(Tables.join(List.of(ghosts)));
-    this.seatOfGhost = new int[vertexOfGhost.length];
-    Parallel.forRange(
-        seatOfGhost.length,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) seatOfGhost[vertexOfGhost[i] - own] = rows + i;
-        });
+        ghostStarts, i -> i == 0 ? rows : ghostStarts[i - 1] + seating.ghosts[i - 1].length);
+    this.lateRowOfId =
+        new Int2IntOpenHashMap(seating.idOfLateRow, IntStream.range(firstLateRow, rows).toArray());
+    lateRowOfId.defaultReturnValue(-1);
   }
 
-  private List<byte[]> encodeRoster(int[] rowOf, int[][] paidBy) {
-    Owners blocks = new Owners(new Partition(blockStarts));
-    Roster roster = new Roster(blockStarts.length - 1, new int[rows], paidBy);
-    return Parallel.map(
-        RosterPage.count(rows),
-        page -> {
-          int from = page * RosterPage.PSEUDONYMS;
-          int to = from + Math.min(rows - from, RosterPage.PSEUDONYMS);
-          for (int i = from; i < to; i++) roster.block()[i] = blocks.of(rowOf[i]);
-          return RosterPage.encode(roster, rowOf, rows, from, to);
-        });
-  }
-
-  private int[] vertices(int[] ids) {
-    int[] vertices = new int[ids.length];
-    Parallel.forRange(
-        ids.length,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) vertices[i] = vertexOfId(ids[i]);
-        });
-    return vertices;
-  }
-
-  private int vertexOfId(int id) {
-    return id < vertexOfId.length ? vertexOfId[id] : -1;
+  /** Tells the speaker which accounts have pairs, and waits for its {@link Naming}. */
+  public static RowMap hear(Shelf shelf, Numbers numbers, Voters voters) {
+    Seating seating = new Seating(shelf, numbers);
+    return new RowMap(seating, Naming.namesFrom(shelf, numbers.vertexOfId().length, voters));
   }
 
   /** Each bank's log position, as it told this one. */
   public List<Long> cuts() {
-    return cuts;
+    return seating.cuts;
   }
 
-  /** The bank's own accounts in its share, which are the first vertices and the first rows. */
+  /** The share's own vertices, with a pair or not. */
   public int own() {
-    return own;
+    return numbers.own();
   }
 
   public int rows() {
     return rows;
   }
 
+  public int slots() {
+    return own() + rows - firstLateRow;
+  }
+
   /** The share's, with its ghosts. */
   public int vertices() {
-    return own + seatOfGhost.length;
+    return seatOfVertex.length;
   }
 
   public int seats() {
-    return rows + seatOfGhost.length;
+    return ghostStarts[ghostStarts.length - 1];
   }
 
   /** Each block's first row, and then the number of rows. */
   public int[] blockStarts() {
-    return blockStarts;
+    return seating.blockStarts;
+  }
+
+  /** The rows of all vertices before this one, which begins a piece or is the first ghost. */
+  public int rowsBefore(int vertex) {
+    int piece = Arrays.binarySearch(numbers.pieceStarts(), vertex);
+    if (piece < 0) throw new IllegalArgumentException("no piece begins at vertex " + vertex);
+    return seating.pieceRows[piece];
   }
 
   /** The seat at which a peer's list begins; for the number of banks, where the last ends. */
@@ -163,110 +109,168 @@ public final class RowMap implements AutoCloseable {
 
   /** The vertices of a stretch of a peer's list. */
   public int[] ghosts(int peer, int from, int to) {
-    int first = ghostStarts[peer] - rows;
-    return Arrays.copyOfRange(vertexOfGhost, first + from, first + to);
+    return Arrays.copyOfRange(seating.ghosts[peer], from, to);
   }
 
-  public int seatOf(int vertex) {
-    return vertex < own ? vertex : seatOfGhost[vertex - own];
+  /** By vertex; -1 for one with no pair. It must not be changed. */
+  public int[] seatOfVertex() {
+    return seatOfVertex;
   }
 
-  /** -1 for a row that only other banks pay. */
+  /** -1 for a late row. */
   public int vertexOf(int seat) {
-    return seat >= rows ? vertexOfGhost[seat - rows] : seat < own ? seat : -1;
+    if (seat < rows) return seat < firstLateRow ? seating.slotOfRow[seat] : -1;
+    int peer = bankOfSeat(seat);
+    return seating.ghosts[peer][seat - ghostStarts[peer]];
+  }
+
+  /** Copies the values of the rows that have vertices. */
+  public void toVertices(int[] byRow, int[] byVertex) {
+    int[] vertex = seating.slotOfRow;
+    Parallel.forRange(
+        firstLateRow,
+        GRAIN,
+        (from, to) -> {
+          for (int row = from; row < to; row++) byVertex[vertex[row]] = byRow[row];
+        });
+  }
+
+  /** The same for bytes, into a new array by own vertex. */
+  public byte[] toVertices(byte[] byRow) {
+    int[] vertex = seating.slotOfRow;
+    byte[] byVertex = new byte[own()];
+    Parallel.forRange(
+        firstLateRow,
+        GRAIN,
+        (from, to) -> {
+          for (int row = from; row < to; row++) byVertex[vertex[row]] = byRow[row];
+        });
+    return byVertex;
+  }
+
+  /** The reverse. Late rows take their values from {@code before}. */
+  public void toRows(int[] byVertex, int[] before, int[] byRow) {
+    int[] vertex = seating.slotOfRow;
+    Parallel.forRange(
+        firstLateRow,
+        GRAIN,
+        (from, to) -> {
+          for (int row = from; row < to; row++) byRow[row] = byVertex[vertex[row]];
+        });
+    System.arraycopy(before, firstLateRow, byRow, firstLateRow, rows - firstLateRow);
   }
 
   /** The peer in whose list a ghost's seat is. */
   public int bankOfSeat(int seat) {
+    int banks = seating.ghosts.length;
     int peer = 0;
-    for (int step = Integer.highestOneBit(paid.length); step > 0; step /= 2) {
-      if (peer + step < paid.length && ghostStarts[peer + step] <= seat) peer += step;
+    for (int step = Integer.highestOneBit(banks); step > 0; step /= 2) {
+      if (peer + step < banks && ghostStarts[peer + step] <= seat) peer += step;
     }
     return peer;
   }
 
-  /** -1 for an account with none. */
+  /** -1 for an account with none. Beyond the ledger's ids it takes those of {@link #names}. */
   public int seatOfId(int id) {
-    int vertex = vertexOfId(id);
-    return vertex >= 0 ? seatOf(vertex) : lateRowOfId.get(id);
+    int vertex = numbers.liveVertexOf(id);
+    return vertex >= 0 ? seatOfVertex[vertex] : lateRowOfId.get(id);
   }
 
-  /** -1 for a ghost too. Beyond the ledger's ids it takes those of {@link #names}. */
+  /** The same, but -1 for a ghost too. */
   public int rowOfId(int id) {
-    int vertex = vertexOfId(id);
-    return vertex < 0 ? lateRowOfId.get(id) : vertex | (own - 1 - vertex) >> 31;
+    int vertex = id < ledgerIds() ? numbers.vertexOfId()[id] : -1;
+    if (vertex >= own()) return -1;
+    int row = vertex < 0 ? -1 : seatOfVertex[vertex];
+    return row >= 0 ? row : lateRowOfId.get(id);
   }
 
   /** The ledger's id for each of a few seats, or -1 where it lacks the account. */
   public int[] idsOf(int[] seats) {
-    return Arrays.stream(nameIdsOf(seats)).map(id -> id < vertexOfId.length ? id : -1).toArray();
+    return Arrays.stream(nameIdsOf(seats)).map(id -> id < ledgerIds() ? id : -1).toArray();
   }
 
   /** The same with the ids of {@link #names}, which has every account. */
   public int[] nameIdsOf(int[] seats) {
+    int[] idOfVertex = forClose().idOfVertex;
     return Arrays.stream(seats)
-        .map(seat -> vertexOf(seat) < 0 ? idOfLateRow[seat - own] : idOfVertex[vertexOf(seat)])
+        .map(seat ->
+            vertexOf(seat) < 0
+                ? seating.idOfLateRow[seat - firstLateRow]
+                : idOfVertex[vertexOf(seat)])
         .toArray();
   }
 
-  /** Moves what it knows of ids to the disk. Nothing may be asked of them until they are back. */
-  public void setIdsAside() {
-    idsAside = MemorySpill.onDisk();
-    idsAside.write(0, MemorySegment.ofArray(vertexOfId));
-    vertexOfId = new int[0];
+  /** Makes what only the close asks for, which is otherwise made when it first does. */
+  public void prepareClose() {
+    var _ = forClose();
   }
 
-  /** From then on seats have ids too. */
-  public void takeIdsBack() {
-    int[] vertices = new int[ledgerIds];
-    try (MemorySpill file = Objects.requireNonNull(idsAside)) {
-      file.read(0, MemorySegment.ofArray(vertices));
-    }
+  private ForClose forClose() {
+    ForClose made = forClose;
+    if (made != null) return made;
+    int[] vertexOfId = numbers.vertexOfId();
     int[] ids = new int[vertices()];
     Parallel.forRange(
-        ledgerIds,
+        vertexOfId.length,
         GRAIN,
         (from, to) -> {
           for (int id = from; id < to; id++) {
-            if (vertices[id] >= 0) ids[vertices[id]] = id;
+            if (vertexOfId[id] >= 0) ids[vertexOfId[id]] = id;
           }
         });
-    vertexOfId = vertices;
-    idOfVertex = ids;
+    int own = own();
+    int[][] paid = new int[seating.paidSlots.length][];
+    Parallel.forEach(
+        paid.length,
+        peer -> {
+          int[] slots = seating.paidSlots[peer];
+          int[] seats = new int[slots.length];
+          for (int i = 0; i < seats.length; i++) {
+            seats[i] = slots[i] < own ? seatOfVertex[slots[i]] : slots[i] - own + firstLateRow;
+          }
+          paid[peer] = seats;
+        });
+    made = new ForClose(ids, paid);
+    forClose = made;
+    return made;
   }
 
   /** The size of the ledger's dictionary. */
   public int ledgerIds() {
-    return ledgerIds;
+    return numbers.vertexOfId().length;
   }
 
   public NameSource names() {
     return names;
   }
 
-  /** The rows that a peer pays, in the order of its list. */
+  /** The slots that a peer pays, in the order of its list. */
+  public int[] paidSlots(int peer) {
+    return seating.paidSlots[peer];
+  }
+
+  /** The same as rows. */
   public int[] paid(int peer) {
-    return paid[peer];
+    return forClose().paidRows[peer];
   }
 
   public UploadHeader header(Map<String, Double> errors) {
     List<UploadHeader.Peer> peers =
-        IntStream.range(0, paid.length)
+        IntStream.range(0, seating.ghosts.length)
             .mapToObj(peer ->
                 new UploadHeader.Peer(
-                    cuts.get(peer), ghostStarts[peer + 1] - ghostStarts[peer], paid[peer].length))
+                    cuts().get(peer), seating.ghosts[peer].length, paidSlots(peer).length))
             .toList();
     return new UploadHeader(rows, peers, errors);
   }
 
-  /** The coded {@link RosterPage}s. */
+  /** The coded pages of the roster. */
   public List<byte[]> rosterPages() {
-    return rosterPages;
+    return seating.rosterPages;
   }
 
   @Override
   public void close() {
-    if (idsAside != null) idsAside.close();
     names.close();
   }
 }

@@ -48,7 +48,7 @@ public record HubPost(Post post) {
     post.receivePages(
         Assignment.TOPIC,
         (page, message) -> assignment.decodePage(message, runs(page), labels.byRow, page.from()));
-    System.arraycopy(labels.byRow, 0, labels.byVertex, 0, map.own());
+    map.toVertices(labels.byRow, labels.byVertex);
     new LabelSwap(post, labels.limit, labels.byRow, labels.byVertex).run(guess);
     return labels;
   }

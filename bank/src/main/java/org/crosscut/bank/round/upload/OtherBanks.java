@@ -9,12 +9,12 @@ import org.crosscut.spectral.sparsify.boundary.Peers;
 record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements Peers {
   @Override
   public int rows() {
-    return post.map().rows();
+    return post.map().slots();
   }
 
   @Override
   public int[] paid(int peer) {
-    return post.map().paid(peer);
+    return post.map().paidSlots(peer);
   }
 
   @Override
@@ -47,7 +47,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements P
         post.paidPieces(),
         GhostClasses.TOPIC,
         piece -> {
-          int[] rows = post.map().paid(piece.site());
+          int[] rows = post.map().paidSlots(piece.site());
           byte[] classes = new byte[piece.size()];
           for (int i = 0; i < classes.length; i++) classes[i] = byRow[rows[piece.from() + i]];
           return new GhostClasses(post.cut(), classes).encode();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,161 +15,207 @@ import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.protocol.wire.EdgePage;
 
 /**
- * Cuts a sample's tiles into pages, a stretch of rows at a time. A page is made by the rank that
- * has its first row. Until then each edge is one sortable number: its row within the page, its
- * target and its weight's step.
+ * Cuts a sample's tiles into pages, under this round's seats. A tile's vertices have one stretch of
+ * rows, in another order. A page is made by the range that has its first row, and there by the
+ * thread that ends the last of its tiles. Until then each edge is one sortable number: its row
+ * within the page, its target and its weight's step.
  */
 final class Pages {
   private static final int STEP_BITS = 16;
   private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
 
-  /** With 6 edges a row, a rank holds 100 MB of them. */
-  private static final int ROWS_A_RANK = 1 << 21;
-
   /** A file's entries of some kinds. */
   record Source(Pairs file, int kinds) {}
 
-  /** One tile's edges on one page. */
-  private record Fragment(int page, Counts.Range keys) {}
+  /**
+   * How the vertices are seated.
+   *
+   * @param rows counts those after the own vertices' too, which have no edge
+   * @param rowsBefore is asked of each own tile's first vertex, and of the first ghost
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Seats(int rows, int[] ofVertex, IntUnaryOperator rowsBefore) {}
 
-  private final List<Source> sources;
+  /** One page's edges so far. */
+  private static final class Draft {
+    /** By layer. */
+    final List<List<Counts.Range>> keys;
+
+    int tilesLeft;
+    int rank;
+
+    Draft(int layers) {
+      keys = Stream.<List<Counts.Range>>generate(ArrayList::new).limit(layers).toList();
+    }
+  }
+
+  private final List<List<Source>> layers;
+  private final Seats seats;
   private final Team team;
   private final Tiles tiles;
-  private final int rows;
-  private final IntUnaryOperator seatOf;
-  private final long stretch;
-  private final List<List<Counts.Range>> waitingByPage;
-  private int nextTile;
-  private int nextPage;
+
+  /** By own tile, and then the rows of all. */
+  private final int[] firstRow;
+
+  private final Draft[] drafts;
 
   /**
-   * @param sources on the same tiles, with no pair twice
-   * @param rows counts those after the own accounts too, which have no edge
+   * @param layers each makes a page of its own from its sources, which have no pair twice
    */
-  Pages(List<Source> sources, int rows, IntUnaryOperator seatOf) {
-    this(sources, rows, seatOf, (long) ROWS_A_RANK * sources.getFirst().file.team().size());
-  }
-
-  Pages(List<Source> sources, int rows, IntUnaryOperator seatOf, long stretch) {
-    this.sources = sources;
-    this.tiles = sources.getFirst().file.tiles();
+  Pages(List<List<Source>> layers, Seats seats) {
+    this.layers = layers;
+    this.seats = seats;
+    this.tiles = layers.getFirst().getFirst().file.tiles();
     this.team = tiles.team();
-    this.rows = rows;
-    this.seatOf = seatOf;
-    this.stretch = stretch;
-    this.waitingByPage =
-        Stream.<List<Counts.Range>>generate(ArrayList::new).limit(EdgePage.count(rows)).toList();
-  }
-
-  boolean hasMore() {
-    return nextPage < waitingByPage.size();
-  }
-
-  /** What several threads make of this rank's pages in the next stretch. Collective. */
-  <T> List<T> mapNext(Function<EdgePage, T> body) {
-    int firstTile = nextTile;
-    while (tiles.from(nextTile) < Math.min(tiles.own(), tiles.from(firstTile) + stretch)) {
-      nextTile++;
+    this.firstRow =
+        IntStream.rangeClosed(0, tiles.count())
+            .map(tiles::from)
+            .filter(vertex -> vertex <= tiles.own())
+            .map(seats.rowsBefore)
+            .toArray();
+    this.drafts = new Draft[EdgePage.count(seats.rows)];
+    Arrays.setAll(drafts, _ -> new Draft(layers.size()));
+    for (int tile = firstRow.length - 2; tile >= 0; tile--) {
+      for (int page : pagesOf(tile).toArray()) drafts[page].rank = tiles.rankOf(tile);
     }
-    int[] mine = IntStream.range(firstTile, nextTile).filter(tiles::isMine).toArray();
-    deal(Parallel.map(mine.length, i -> fragments(mine[i])));
-
-    int firstPage = nextPage;
-    int end = tiles.from(nextTile);
-    nextPage = end == tiles.own() ? waitingByPage.size() : end / EdgePage.ROWS;
-    int[] whole =
-        IntStream.range(firstPage, nextPage).filter(page -> rankOf(page) == team.rank()).toArray();
-    return Parallel.map(whole.length, i -> body.apply(collect(whole[i])));
   }
 
-  private int rankOf(int page) {
-    int row = page * EdgePage.ROWS;
-    return row < tiles.own() ? tiles.rankOf(tiles.tileOf(row)) : 0;
+  private IntStream pagesOf(int tile) {
+    return firstRow[tile] == firstRow[tile + 1]
+        ? IntStream.empty()
+        : IntStream.range(firstRow[tile] / EdgePage.ROWS, EdgePage.count(firstRow[tile + 1]));
   }
 
-  private List<Fragment> fragments(int index) {
-    return sources.stream()
-        .flatMap(source -> source.file.read(index, tile -> fragments(tile, source.kinds)).stream())
-        .toList();
+  private boolean isMine(int page) {
+    return drafts[page].rank == team.rank();
   }
 
-  /** A page has the rows of one {@link Tile#STRIP}, and so whole chunks. */
-  private List<Fragment> fragments(Tile tile, int kinds) {
-    int first = tile.from() / EdgePage.ROWS;
-    LongArrayList[] byPage = new LongArrayList[EdgePage.count(tile.to()) - first];
-    Arrays.setAll(byPage, _ -> new LongArrayList(tile.entries(kinds) / byPage.length));
+  /**
+   * What several threads make of this range's pages, about in their order. The body is given each
+   * layer's. Collective, and for one call only.
+   */
+  <T> List<T> map(Function<List<EdgePage>, T> body) {
+    int[] mine = IntStream.range(0, firstRow.length - 1).filter(tiles::isMine).toArray();
+    if (team.size() > 1) dealBorders(mine);
+    for (int tile : mine) pagesOf(tile).forEach(page -> drafts[page].tilesLeft++);
+    int[] empty =
+        IntStream.range(0, drafts.length)
+            .filter(page -> isMine(page) && drafts[page].tilesLeft == 0)
+            .toArray();
+    List<T> made = new ArrayList<>();
+    Parallel.map(mine.length, i -> make(file(mine[i]), body)).forEach(made::addAll);
+    made.addAll(make(empty, body));
+    return made;
+  }
+
+  private <T> List<T> make(int[] pages, Function<List<EdgePage>, T> body) {
+    return Parallel.map(
+        pages.length,
+        i ->
+            body.apply(drafts[pages[i]].keys.stream().map(its -> collect(pages[i], its)).toList()));
+  }
+
+  /** Adds a tile's edges to this range's pages, and returns those that are then whole. */
+  private int[] file(int tile) {
+    if (pagesOf(tile).noneMatch(this::isMine)) return new int[0];
+    List<LongArrayList[]> byLayer = layers.stream().map(sources -> keys(tile, sources)).toList();
+    int first = firstRow[tile] / EdgePage.ROWS;
+    IntPredicate endsPage =
+        page -> {
+          Draft draft = drafts[page];
+          synchronized (draft) {
+            for (int layer = 0; layer < byLayer.size(); layer++) {
+              LongArrayList keys = byLayer.get(layer)[page - first];
+              draft.keys.get(layer).add(new Counts.Range(keys.elements(), 0, keys.size()));
+            }
+            return --draft.tilesLeft == 0;
+          }
+        };
+    return pagesOf(tile).filter(this::isMine).filter(endsPage).toArray();
+  }
+
+  /** By page, from the tile's first. */
+  private LongArrayList[] keys(int index, List<Source> sources) {
+    LongArrayList[] byPage = new LongArrayList[(int) pagesOf(index).count()];
+    int entries =
+        sources.stream().mapToInt(its -> its.file.read(index, t -> t.entries(its.kinds))).sum();
+    Arrays.setAll(byPage, _ -> new LongArrayList(entries / byPage.length + Tile.CHUNK));
     long[] keys = new long[Tile.CHUNK];
-    while (tile.next(kinds)) {
-      if (tile.kind() == Tile.GHOSTS) {
-        seatInPlace(tile.size(), tile.far);
+    int firstPage = firstRow[index] / EdgePage.ROWS;
+    for (Source source : sources) {
+      try (Tile tile = source.file.open(index)) {
+        while (tile.next(source.kinds)) {
+          int size = tile.size();
+          Columns.lookUp(size, seats.ofVertex, tile.near, tile.near);
+          Columns.lookUp(size, seats.ofVertex, tile.far, tile.far);
+          keys(size, tile.near, tile.far, tile.weight, keys);
+          for (int i = 0; i < size; i++) {
+            byPage[(tile.near[i] >>> EdgePage.ROW_BITS) - firstPage].add(keys[i]);
+          }
+        }
       }
-      keys(tile.size(), tile.near, tile.far, tile.weight, keys);
-      LongArrayList page = byPage[tile.near[0] / EdgePage.ROWS - first];
-      page.addElements(page.size(), keys, 0, tile.size());
     }
-    return IntStream.range(0, byPage.length)
-        .mapToObj(i ->
-            new Fragment(first + i, new Counts.Range(byPage[i].elements(), 0, byPage[i].size())))
-        .toList();
+    return byPage;
   }
 
-  private void seatInPlace(int size, int[] ghost) {
+  /** An edge stands at its lower seat, which is left in {@code one}. */
+  private static void keys(int size, int[] one, int[] other, float[] weight, long[] into) {
+    Hoist.arrays(one, other, weight, into);
     for (int i = 0; i < size; i++) {
-      ghost[i] = seatOf.applyAsInt(ghost[i]);
-    }
-  }
-
-  private static void keys(int size, int[] row, int[] seat, float[] weight, long[] into) {
-    Hoist.arrays(row, seat, weight, into);
-    for (int i = 0; i < size; i++) {
+      int row = Math.min(one[i], other[i]);
       into[i] =
-          (long) (row[i] & EdgePage.ROWS - 1) << ROW_SHIFT
-              | (long) seat[i] << STEP_BITS
+          (long) (row & EdgePage.ROWS - 1) << ROW_SHIFT
+              | (long) (one[i] ^ other[i] ^ row) << STEP_BITS
               | (char) WeightCode.step(weight[i]);
+      one[i] = row;
     }
   }
 
-  /** A fragment for another rank travels as its page, its size and its keys. */
-  private void deal(List<List<Fragment>> byTile) {
+  /** Edges on another range's page travel as that page, their layer, their number and keys. */
+  private void dealBorders(int[] mine) {
     LongArrayList[] toEachRank = new LongArrayList[team.size()];
     Arrays.setAll(toEachRank, _ -> new LongArrayList());
-    for (Fragment fragment : byTile.stream().flatMap(List::stream).toList()) {
-      if (rankOf(fragment.page) == team.rank()) {
-        waitingByPage.get(fragment.page).add(fragment.keys);
-      } else {
-        LongArrayList message = toEachRank[rankOf(fragment.page)];
-        message.add(fragment.page);
-        message.add(fragment.keys.to());
-        message.addElements(message.size(), fragment.keys.keys(), 0, fragment.keys.to());
+    for (int tile : mine) {
+      int page = pagesOf(tile).findFirst().orElse(-1);
+      if (page < 0 || isMine(page)) continue;
+      LongArrayList message = toEachRank[drafts[page].rank];
+      for (int layer = 0; layer < layers.size(); layer++) {
+        LongArrayList keys = keys(tile, layers.get(layer))[0];
+        message.add(page);
+        message.add(layer);
+        message.add(keys.size());
+        message.addAll(keys);
       }
     }
     long[][] messages =
         Arrays.stream(toEachRank).map(LongArrayList::toLongArray).toArray(long[][]::new);
     for (long[] message : Collectives.exchange(team, messages)) {
       for (int at = 0, end; at < message.length; at = end) {
-        end = at + 2 + (int) message[at + 1];
-        waitingByPage.get((int) message[at]).add(new Counts.Range(message, at + 2, end));
+        end = at + 3 + (int) message[at + 2];
+        List<Counts.Range> keys = drafts[(int) message[at]].keys.get((int) message[at + 1]);
+        keys.add(new Counts.Range(message, at + 3, end));
       }
     }
   }
 
-  private EdgePage collect(int page) {
-    int firstRow = page * EdgePage.ROWS;
-    int[] start = new int[Math.min(EdgePage.ROWS, rows - firstRow) + 1];
-    long[] keys = Counts.sortByRow(waitingByPage.get(page), ROW_SHIFT, start);
-    waitingByPage.get(page).clear();
+  private EdgePage collect(int page, List<Counts.Range> parts) {
+    int first = page * EdgePage.ROWS;
+    int[] start = new int[Math.min(EdgePage.ROWS, seats.rows - first) + 1];
+    long[] keys = Counts.sortByRow(parts, ROW_SHIFT, start);
+    parts.clear();
     int[] target = new int[keys.length];
     int[] step = new int[keys.length];
     for (int e = 0; e < keys.length; e++) {
       target[e] = (int) (keys[e] >>> STEP_BITS);
       step[e] = (short) keys[e];
     }
-    return new EdgePage(firstRow, start, target, step);
+    return new EdgePage(first, start, target, step);
   }
 }

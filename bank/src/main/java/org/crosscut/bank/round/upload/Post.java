@@ -24,8 +24,10 @@ import org.crosscut.protocol.wire.Topics;
  * One rank's way to the other sites after alignment. A list travels in pieces. The ranks take turns
  * to send them, and each reads all that arrive, so no method waits for another rank. It speaks of
  * seats, and never sees an account's name or a raw edge.
+ *
+ * @param naming may wait for the speaker at first
  */
-public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap map) {
+public record Post(RoundSpec spec, int bank, Team team, Courier courier, Supplier<RowMap> naming) {
 
   /**
    * One message's stretch of a list: of the rows, of a peer's ghosts here, or of the ghosts there.
@@ -38,8 +40,12 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
     }
   }
 
+  public RowMap map() {
+    return naming.get();
+  }
+
   public long cut() {
-    return map.cuts().get(bank);
+    return map().cuts().get(bank);
   }
 
   /** Sends a message that the whole team has, or only rank 0, once. */
@@ -53,7 +59,7 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
 
   /** The rows, cut as {@link EdgePage}s. */
   private Stream<Piece> rowPages() {
-    return cut(spec.hub(), map.rows(), EdgePage.ROWS);
+    return cut(spec.hub(), map().rows(), EdgePage.ROWS);
   }
 
   /** Tells the hub of each page of rows. The ranks take turns by bundle. */
@@ -79,7 +85,7 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
 
   /** Of each peer's list of ghosts at this bank. */
   List<Piece> paidPieces() {
-    return ofPeers(peer -> map.paid(peer).length);
+    return ofPeers(peer -> map().paidSlots(peer).length);
   }
 
   /** Of this bank's list of ghosts at each peer. */
@@ -89,7 +95,9 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
 
   /** The paid pieces whose labels this bank tells, and not the hub. */
   List<Piece> labelledPaidPieces() {
-    return paidPieces().stream().filter(piece -> !viaHub(map.paid(piece.site).length)).toList();
+    return paidPieces().stream()
+        .filter(piece -> !viaHub(map().paidSlots(piece.site).length))
+        .toList();
   }
 
   /** The ghosts as their labels come: the short lists are one piece, from the hub. */
@@ -104,8 +112,8 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
   /** The vertices of a piece of ghosts. */
   int[] ghosts(Piece piece) {
     return piece.site == spec.hub()
-        ? Tables.join(shortLists().mapToObj(peer -> map.ghosts(peer, 0, ghostsAt(peer))).toList())
-        : map.ghosts(piece.site, piece.from, piece.to);
+        ? Tables.join(shortLists().mapToObj(peer -> map().ghosts(peer, 0, ghostsAt(peer))).toList())
+        : map().ghosts(piece.site, piece.from, piece.to);
   }
 
   /** Where each list begins in a piece of ghosts, and then its size. */
@@ -124,12 +132,12 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
   }
 
   private int ghostsAt(int peer) {
-    return map.ghostStart(peer + 1) - map.ghostStart(peer);
+    return map().ghostStart(peer + 1) - map().ghostStart(peer);
   }
 
   /** The values of the rows in a piece of a peer's list. */
   int[] asPaid(Piece piece, int[] byRow) {
-    int[] rows = map.paid(piece.site);
+    int[] rows = map().paid(piece.site);
     int[] values = new int[piece.size()];
     for (int i = 0; i < values.length; i++) values[i] = byRow[rows[piece.from + i]];
     return values;

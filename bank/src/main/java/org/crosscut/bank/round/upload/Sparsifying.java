@@ -1,9 +1,12 @@
 package org.crosscut.bank.round.upload;
 
+import java.util.BitSet;
+import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.spectral.sparsify.Rates;
 import org.crosscut.spectral.sparsify.Sample;
 import org.crosscut.spectral.sparsify.Sparsifier;
 import org.crosscut.spectral.sparsify.boundary.Peers;
@@ -28,21 +31,35 @@ public final class Sparsifying {
 
   private Sparsifying() {}
 
-  /** Collective. */
-  public static void upload(Share share, Post post, Progress progress, RoundSpec spec, int bank) {
-    Peers peers = new OtherBanks(spec.hub(), bank, share.ghostBank(), post);
-    double epsilon = aim(spec, share.pairs().own());
+  /**
+   * The step that speaks with the peers, and sends the roster. Collective.
+   *
+   * @param greeting has the round's key. The same sample twice would link pseudonyms.
+   */
+  public static Rates rates(Share share, Greeting greeting, Post post, Progress progress) {
+    RoundSpec spec = post.spec();
+    Peers peers = new OtherBanks(spec.hub(), post.bank(), share.ghostBank(), post);
+    long seed = Hashing.mix(spec.seed(), post.bank(), greeting.coins());
+    return Sparsifier.rates(share.pairs(), peers, aim(spec, accounts(share)), seed, progress);
+  }
+
+  /** The step that sends the sample. Collective. */
+  public static void upload(Share share, Rates rates, Post post, Progress progress) {
+    long room = room(post.spec(), accounts(share));
     Uploading uploading =
         new Uploading(
             post,
             edges ->
                 edges >= Integer.getInteger(LONG_UPLOAD_PROPERTY, LONG_UPLOAD_EDGES)
-                    && edges * ROOM_AN_EARLY_EDGE <= room(spec, share.pairs().own()));
-    try (Sample sample =
-        Sparsifier.sample(
-            share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress, uploading)) {
+                    && edges * ROOM_AN_EARLY_EDGE <= room);
+    try (Sample sample = Sparsifier.sample(share.pairs(), rates, progress, uploading)) {
       uploading.finish(sample);
     }
+  }
+
+  /** The own ones that have a pair. */
+  private static int accounts(Share share) {
+    return BitSet.valueOf(share.live()).get(0, share.pairs().own()).cardinality();
   }
 
   /**

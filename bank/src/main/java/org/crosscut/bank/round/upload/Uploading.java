@@ -9,13 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -46,7 +43,6 @@ import org.crosscut.spectral.sparsify.Sample;
  */
 final class Uploading implements Previews {
   private final Post post;
-  private final RowMap map;
   private final LongPredicate leavesEarly;
 
   private boolean hasLeft;
@@ -58,7 +54,6 @@ final class Uploading implements Previews {
   /** {@code leavesEarly} is asked with a sample's number of edges. */
   Uploading(Post post, LongPredicate leavesEarly) {
     this.post = post;
-    this.map = post.map();
     this.leavesEarly = leavesEarly;
   }
 
@@ -75,9 +70,7 @@ final class Uploading implements Previews {
   public void drawn(List<Pairs> files) {
     hasLeft = leavesEarly.test(files.stream().mapToLong(Pairs::count).sum());
     if (!hasLeft) return;
-    for (Pages pages = pages(inner(files)); pages.hasMore(); ) {
-      sendNext(pages, 0, Upload::partTopic, this::pairsOf);
-    }
+    send(List.of(inner(files)), 0, Upload::partTopic, page -> pairsOf(page.getFirst()));
   }
 
   @Override
@@ -85,20 +78,14 @@ final class Uploading implements Previews {
     if (!hasLeft) return;
     List<Pages.Source> unsent = new ArrayList<>(inner(added));
     unsent.add(new Pages.Source(kept, Tile.GHOSTS));
-    Pages others = pages(unsent);
-    for (Pages all = pages(List.of(new Pages.Source(kept, Tile.ONCE))); all.hasMore(); ) {
-      Map<Integer, byte[]> pairs =
-          others.mapNext(page -> Map.entry(page.firstRow(), pairsOf(page))).stream()
-              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-      sendNext(
-          all,
-          1,
-          Upload::partTopic,
-          page ->
-              EdgeLayers.encodeRest(
-                  Objects.requireNonNull(pairs.get(page.firstRow())),
-                  EdgeLayers.encodeWeights(page, map.rows())));
-    }
+    send(
+        List.of(unsent, whole(kept)),
+        1,
+        Upload::partTopic,
+        page ->
+            EdgeLayers.encodeRest(
+                pairsOf(page.getFirst()),
+                EdgeLayers.encodeWeights(page.getLast(), post.map().rows())));
   }
 
   @Override
@@ -116,9 +103,11 @@ final class Uploading implements Previews {
     sent.clear();
     IntFunction<String> topic =
         hasLeft ? number -> Upload.resentTopic(number, parts(1)) : Upload::partTopic;
-    for (Pages all = pages(List.of(new Pages.Source(sample.kept(), Tile.ONCE))); all.hasMore(); ) {
-      sendNext(all, 0, topic, page -> page.encode(map.blockStarts(), map.seats()));
-    }
+    send(
+        List.of(whole(sample.kept())),
+        0,
+        topic,
+        page -> page.getFirst().encode(post.map().blockStarts(), post.map().seats()));
     sendIndex(errors(sample), new UploadTerms(hasLeft ? RESENT : WHOLE, 0));
   }
 
@@ -135,8 +124,13 @@ final class Uploading implements Previews {
   }
 
   private Patch seatedPatch() {
-    int[] row = Arrays.copyOf(patch.from(), patch.size());
-    int[] seat = Arrays.stream(patch.to(), 0, row.length).map(map::seatOf).toArray();
+    int[] row = Tables.select(post.map().seatOfVertex(), Arrays.copyOf(patch.from(), patch.size()));
+    int[] seat = Tables.select(post.map().seatOfVertex(), Arrays.copyOf(patch.to(), patch.size()));
+    for (int i = 0; i < row.length; i++) {
+      int lower = Math.min(row[i], seat[i]);
+      seat[i] ^= row[i] ^ lower;
+      row[i] = lower;
+    }
     int[] order = IntStream.range(0, row.length).toArray();
     IntArrays.radixSortIndirect(order, row, seat, false);
     return new Patch(
@@ -149,24 +143,35 @@ final class Uploading implements Previews {
     return files.stream().map(file -> new Pages.Source(file, Tile.INSIDE | Tile.LATER)).toList();
   }
 
-  private Pages pages(List<Pages.Source> sources) {
-    return new Pages(sources, map.rows(), map::seatOf);
+  private static List<Pages.Source> whole(Pairs file) {
+    return List.of(new Pages.Source(file, Tile.ONCE));
   }
 
   private byte[] pairsOf(EdgePage page) {
-    return page.encodePairs(map.blockStarts(), map.seats());
+    return page.encodePairs(post.map().blockStarts(), post.map().seats());
   }
 
   /** Those of the roster, and of so many layers of pages. */
   private int parts(int layers) {
-    return map.rosterPages().size() + layers * EdgePage.count(map.rows());
+    return post.map().rosterPages().size() + layers * EdgePage.count(post.map().rows());
   }
 
-  private void sendNext(
-      Pages pages, int layer, IntFunction<String> topic, Function<EdgePage, byte[]> coder) {
+  /** Sends a part for each page, which is coded from what each list of sources has on it. */
+  private void send(
+      List<List<Pages.Source>> sources,
+      int layer,
+      IntFunction<String> topic,
+      Function<List<EdgePage>, byte[]> coder) {
+    Pages pages =
+        new Pages(
+            sources,
+            new Pages.Seats(post.map().rows(), post.map().seatOfVertex(), post.map()::rowsBefore));
     sent.addAll(
-        pages.mapNext(page ->
-            send(topic, parts(layer) + page.firstRow() / EdgePage.ROWS, coder.apply(page))));
+        pages.map(page ->
+            send(
+                topic,
+                parts(layer) + page.getFirst().firstRow() / EdgePage.ROWS,
+                coder.apply(page))));
   }
 
   /** Returns what {@link #sent} keeps of it. */
@@ -184,14 +189,14 @@ final class Uploading implements Previews {
             Upload.index(
                 post.spec().round(),
                 post.bank(),
-                map.header(errors),
+                post.map().header(errors),
                 entries(parts, sentByRank),
                 terms));
   }
 
   /** What the index says of all parts, in their order. */
   private byte[] entries(int parts, byte[][] sentByRank) {
-    List<byte[]> roster = map.rosterPages();
+    List<byte[]> roster = post.map().rosterPages();
     byte[][] entries = new byte[parts][];
     Parallel.forEach(roster.size(), page -> entries[page] = Upload.entry(roster.get(page)));
     for (byte[] ofRank : sentByRank) {

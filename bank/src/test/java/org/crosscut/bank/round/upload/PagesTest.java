@@ -2,12 +2,16 @@ package org.crosscut.bank.round.upload;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
@@ -25,27 +29,25 @@ class PagesTest {
   private static final int VERTICES = 2 * OWN;
 
   @ParameterizedTest
-  @CsvSource({
-    "1, 500000, 1000000",
-    "1, 7000, 1",
-    "3, 7000, 20000",
-    "2, 32768, 1",
-    "9, 50000, 60000"
-  })
-  void everyPairIsOnItsPageOnceWhateverTheTilesAndTheTeam(int ranks, int tileSize, int stretch) {
+  @CsvSource({"1, 500000", "1, 7000", "3, 7000", "2, 32768", "9, 50000"})
+  void everyPairIsOnItsPageOnceWhateverTheTilesAndTheTeam(int ranks, int tileSize) {
     SplittableRandom random = new SplittableRandom(1);
     Map<Long, Integer> stepOfPair = new TreeMap<>();
     EdgeList edges = new EdgeList();
+    int[] seat = seats(tileSize);
     for (int i = 0; i < 50_000; i++) {
       int row = i % 50 == 0 ? EdgePage.ROWS : random.nextInt(OWN);
-      int other = random.nextInt(row + 1, VERTICES);
+      int other = random.nextInt(row + 1, i % 3 == 0 ? row + 2000 : VERTICES);
+      if (seat[row] < 0 || seat[other] < 0) continue;
       int step = random.nextInt(WeightCode.MIN_STEP, WeightCode.MAX_STEP + 1);
-      if (stepOfPair.putIfAbsent(pair(row, seatOf(other)), step) == null) {
+      if (stepOfPair.putIfAbsent(
+              pair(Math.min(seat[row], seat[other]), Math.max(seat[row], seat[other])), step)
+          == null) {
         edges.add(other, row, WeightCode.weight(step));
       }
     }
     List<EdgePage> pages =
-        LocalTeams.run(ranks, team -> pages(team, edges, tileSize, stretch)).stream()
+        LocalTeams.run(ranks, team -> pages(team, edges, tileSize)).stream()
             .flatMap(List::stream)
             .sorted(Comparator.comparingInt(EdgePage::firstRow))
             .toList();
@@ -63,24 +65,33 @@ class PagesTest {
     assertEquals(List.copyOf(stepOfPair.entrySet()), found);
   }
 
-  private static List<EdgePage> pages(Team team, EdgeList edges, int tileSize, int stretch) {
+  private static List<EdgePage> pages(Team team, EdgeList edges, int tileSize) {
     List<EdgeList> given = team.rank() == 0 ? List.of(edges) : List.of();
     try (Pairs kept = Graphs.pairsOf(team, OWN, VERTICES, tileSize, given)) {
-      List<EdgePage> made = new ArrayList<>();
       List<Pages.Source> sources =
           List.of(
               new Pages.Source(kept, Tile.INSIDE),
               new Pages.Source(kept, Tile.LATER | Tile.GHOSTS));
-      for (Pages pages = new Pages(sources, ROWS, PagesTest::seatOf, stretch); pages.hasMore(); ) {
-        made.addAll(pages.mapNext(page -> page));
-      }
-      return made;
+      int[] seat = seats(tileSize);
+      Pages.Seats seats =
+          new Pages.Seats(
+              ROWS, seat, end -> (int) Arrays.stream(seat, 0, end).filter(s -> s >= 0).count());
+      return new Pages(List.of(sources), seats).map(List::getFirst);
     }
   }
 
-  /** The ghosts' seats are in the reverse order of their vertices. */
-  private static int seatOf(int vertex) {
-    return vertex < OWN ? vertex : ROWS + VERTICES - 1 - vertex;
+  /** Rows are shuffled within tiles, some vertices have none, and the ghosts are reversed. */
+  private static int[] seats(int tileSize) {
+    int[] seat = new int[VERTICES];
+    Arrays.setAll(seat, vertex -> vertex < OWN ? -1 : ROWS + VERTICES - 1 - vertex);
+    for (int from = 0, row = 0; from < OWN; from += tileSize) {
+      int[] live =
+          IntStream.range(from, Math.min(OWN, from + tileSize))
+              .filter(vertex -> vertex % 17 != 3 && vertex / 7000 != 2)
+              .toArray();
+      for (int vertex : IntArrays.shuffle(live, new Random(from))) seat[vertex] = row++;
+    }
+    return seat;
   }
 
   private static long pair(int row, int seat) {

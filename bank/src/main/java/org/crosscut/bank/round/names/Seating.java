@@ -1,0 +1,199 @@
+package org.crosscut.bank.round.names;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.bank.round.Shelf;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Owners;
+import org.crosscut.bsp.Partition;
+import org.crosscut.graph.Tables;
+import org.crosscut.protocol.wire.Roster;
+import org.crosscut.protocol.wire.RosterPage;
+
+/** Gives a share's vertices their seats, as a range hears from the speaker's {@link Naming}. */
+final class Seating {
+  private static final int GRAIN = 1 << 16;
+
+  /** In words of 64 ids. */
+  private static final int WORDS_A_GRAIN = 1 << 12;
+
+  /** The chunks that deal rows to pieces each count every piece. */
+  private static final int MOST_CHUNKS = 32;
+
+  final Numbers numbers;
+  final List<Long> cuts;
+
+  /** By vertex, or -1. */
+  final int[] seatOfVertex;
+
+  /** By peer, its list of ghosts as vertices. */
+  final int[][] ghosts;
+
+  /** Each piece's first row, then the first row with no pair, and then the number of rows. */
+  final int[] pieceRows;
+
+  /** By row, the vertex, or one after the own vertices for a row with no pair. */
+  final int[] slotOfRow;
+
+  final int[] idOfLateRow;
+
+  /** By peer, the slots that it pays, in the order of its list. */
+  final int[][] paidSlots;
+
+  final int[] blockStarts;
+  final List<byte[]> rosterPages;
+
+  Seating(Shelf shelf, Numbers numbers) {
+    this.numbers = numbers;
+    shelf.put(Naming.LIVE, liveIds());
+    this.seatOfVertex = new int[numbers.vertices()];
+    Parallel.forRange(
+        seatOfVertex.length, GRAIN, (from, to) -> Arrays.fill(seatOfVertex, from, to, -1));
+    this.cuts = Arrays.stream(shelf.longs(Naming.CUTS)).boxed().toList();
+    this.ghosts = new int[cuts.size()][];
+    Arrays.setAll(
+        ghosts, peer -> toVerticesInPlace(ShelfLists.ANY.get(shelf, Naming.GHOSTS + peer)));
+
+    int[] ids = ShelfLists.ANY.get(shelf, Naming.ROWS);
+    int[] slot = slotsOf(ids);
+    int[] late = Indices.where(slot.length, pseudonym -> slot[pseudonym] < 0);
+    this.idOfLateRow = Tables.select(ids, late);
+    for (int i = 0; i < late.length; i++) slot[late[i]] = numbers.own() + i;
+    this.slotOfRow = new int[slot.length];
+    this.pieceRows = new int[numbers.pieceStarts().length + 1];
+    int[] piece = new int[slot.length];
+    int[] row = ids;
+    deal(slot, late.length, piece, row);
+    seatGhosts(slot.length);
+
+    this.paidSlots = new int[cuts.size()][];
+    Arrays.setAll(paidSlots, peer -> ShelfLists.RISING.get(shelf, Naming.PAID + peer));
+    int[] blockOfPiece = new int[pieceRows.length - 1];
+    this.blockStarts = dropEmpty(blockOfPiece);
+    this.rosterPages = encodeRoster(piece, blockOfPiece, row);
+    for (int[] paid : paidSlots) lookUpInPlace(slot, paid);
+  }
+
+  private long[] liveIds() {
+    int ids = numbers.vertexOfId().length;
+    long[] live = new long[Math.ceilDiv(ids, Long.SIZE)];
+    Parallel.forRange(
+        live.length,
+        WORDS_A_GRAIN,
+        (from, to) -> {
+          for (int id = from * Long.SIZE, end = (int) Math.min(ids, (long) to * Long.SIZE);
+              id < end;
+              id++) {
+            live[id >>> 6] |= (long) (~numbers.liveVertexOf(id) >>> 31) << id;
+          }
+        });
+    return live;
+  }
+
+  private int[] toVerticesInPlace(int[] ids) {
+    lookUpInPlace(numbers.vertexOfId(), ids);
+    return ids;
+  }
+
+  /** Replaces each key by the table's entry. */
+  static void lookUpInPlace(int[] table, int[] keys) {
+    Parallel.forRange(
+        keys.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) keys[i] = table[keys[i]];
+        });
+  }
+
+  /** -1 for an account with no pair. */
+  private int[] slotsOf(int[] ids) {
+    int[] vertexOfId = numbers.vertexOfId();
+    int[] slots = new int[ids.length];
+    Parallel.forRange(
+        ids.length,
+        GRAIN,
+        (from, to) -> {
+          // Two loops, so that many misses of the cache are under way at once.
+          for (int i = from; i < to; i++)
+            slots[i] = ids[i] < vertexOfId.length ? vertexOfId[ids[i]] : -1;
+          for (int i = from; i < to; i++) slots[i] = numbers.ifLive(slots[i]);
+        });
+    return slots;
+  }
+
+  /** A stable sort by piece. It fills the last two arrays, which are by pseudonym as the first. */
+  private void deal(int[] slot, int late, int[] piece, int[] row) {
+    int[] starts = Arrays.copyOf(numbers.pieceStarts(), pieceRows.length);
+    int pieces = starts.length - 1;
+    starts[pieces] = numbers.own() + late;
+    Owners pieceOf = new Owners(new Partition(starts));
+    int grain = Math.max(GRAIN, Math.ceilDiv(slot.length, MOST_CHUNKS));
+    int[][] next =
+        Parallel.mapRanges(
+                slot.length,
+                grain,
+                (from, to) -> {
+                  int[] counts = new int[pieces];
+                  for (int i = from; i < to; i++) counts[piece[i] = pieceOf.of(slot[i])]++;
+                  return counts;
+                })
+            .toArray(int[][]::new);
+    for (int p = 0; p < pieces; p++) {
+      pieceRows[p + 1] = Counts.toStartsInPlace(next, p, pieceRows[p]);
+    }
+    Parallel.forRange(
+        slot.length,
+        grain,
+        (from, to) -> {
+          int[] places = next[from / grain];
+          for (int i = from; i < to; i++) slotOfRow[row[i] = places[piece[i]]++] = slot[i];
+        });
+    Parallel.forRange(
+        pieceRows[pieces - 1],
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) seatOfVertex[slotOfRow[i]] = i;
+        });
+  }
+
+  private void seatGhosts(int rows) {
+    int next = rows;
+    for (int[] list : ghosts) {
+      int first = next;
+      next = Math.addExact(next, list.length);
+      Parallel.forRange(
+          list.length,
+          GRAIN,
+          (from, to) -> {
+            for (int i = from; i < to; i++) seatOfVertex[list[i]] = first + i;
+          });
+    }
+  }
+
+  /** The hub is told of no piece without rows, but for the last. Returns the others' starts. */
+  private int[] dropEmpty(int[] blockOfPiece) {
+    IntArrayList starts = new IntArrayList();
+    for (int p = 0; p < blockOfPiece.length; p++) {
+      blockOfPiece[p] = starts.size();
+      if (pieceRows[p + 1] > pieceRows[p] || p == blockOfPiece.length - 1) starts.add(pieceRows[p]);
+    }
+    starts.add(slotOfRow.length);
+    return starts.toIntArray();
+  }
+
+  /** Turns the pieces into blocks. The paid lists still have pseudonyms. */
+  private List<byte[]> encodeRoster(int[] piece, int[] blockOfPiece, int[] row) {
+    lookUpInPlace(blockOfPiece, piece);
+    Roster roster = new Roster(blockStarts.length - 1, piece, paidSlots);
+    return Parallel.map(
+        RosterPage.count(row.length),
+        page -> {
+          int from = page * RosterPage.PSEUDONYMS;
+          int to = from + Math.min(row.length - from, RosterPage.PSEUDONYMS);
+          return RosterPage.encode(roster, row, row.length, from, to);
+        });
+  }
+}
