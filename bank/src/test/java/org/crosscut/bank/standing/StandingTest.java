@@ -1,0 +1,236 @@
+package org.crosscut.bank.standing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.bank.round.build.Layout;
+import org.crosscut.bank.round.build.LedgerSource;
+import org.crosscut.base.Weighting;
+import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.Snapshot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A fold gives the bits that reading the ledger on the same layout gives, and both give the graph
+ * and the residue of a round that has no layout.
+ */
+class StandingTest {
+  private static final String DIVIDED = "crosscut.dividedPairs";
+
+  private final Random random = new Random(0);
+  private final Voter voter;
+  private final Payers payers;
+  private long round;
+
+  StandingTest(@TempDir Path folder) {
+    this.voter = new Voter(folder);
+    this.payers = new Payers(random, voter);
+    System.setProperty(DIVIDED, "1");
+  }
+
+  @AfterEach
+  void close() {
+    System.clearProperty(DIVIDED);
+    voter.close();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3})
+  void everyNightsFoldEqualsAFreshRead(int seed) throws IOException {
+    random.setSeed(seed);
+    if (seed == 3) System.clearProperty(DIVIDED);
+    voter.windowDays = seed == 2 ? 0 : 6;
+    for (int day = 0; day < 7; day++) {
+      payers.pay(5000);
+      voter.now = voter.now.plus(Duration.ofDays(1));
+    }
+    Layout layout = voter.makeLayout();
+    int folds = 0;
+    boolean hasFoldedStrangers = false;
+    for (int night = 0; night < 24; night++) {
+      payers.first += 8;
+      payers.pay(4000);
+      if (night == 9) voter.admitTheLast();
+      if (night == 15) voter.loseTheFirst();
+      if (night % 5 == 4 && (seed != 2 || night == 19)) voter.sweep();
+      // Every other night the oldest day leaves between the preparation and the cut.
+      voter.now =
+          voter.now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofHours(night % 2 * 11 + 12));
+      layout = prepared(layout, random.nextInt(3) == 0);
+      voter.now = voter.now.plus(Duration.ofMinutes(90));
+      payers.pay(random.nextInt(1, 1000));
+      payers.correct(random.nextInt(20));
+      boolean isWhole = random.nextInt(4) > 0;
+      if (!isWhole) suffer();
+      Built built = night(layout, Weighting.values()[random.nextInt(3)], 1 + random.nextInt(2));
+      folds += built.hasFolded(0) ? 1 : 0;
+      hasFoldedStrangers |= built.hasFolded(0) && built.paysStrangers();
+      assertTrue(built.hasFolded(0) || built.hasOwnLayout() || !isWhole, "night " + night);
+      if (night % 2 == 0) voter.now = voter.now.plus(Duration.ofHours(11));
+    }
+    assertTrue(folds >= 12 && hasFoldedStrangers, "too tame");
+  }
+
+  /** Each district has a pin of its own. A worn layout may have to go on. */
+  private Layout prepared(Layout layout, boolean mayRenew) throws IOException {
+    for (int district = 0; district < layout.districts(); district++) {
+      Optional<Standing.Prepared> made = voter.prepare(layout, district);
+      if (made.isEmpty() || (mayRenew && made.get().isWorn())) {
+        return prepared(voter.makeLayout(), false);
+      }
+      payers.pay(50);
+    }
+    return layout;
+  }
+
+  private void suffer() throws IOException {
+    List<Path> files = files();
+    Path file = files.get(random.nextInt(files.size()));
+    switch (random.nextInt(4)) {
+      case 0 -> voter.restore();
+      case 1 -> Files.delete(file);
+      case 2 -> Files.write(file, new byte[random.nextInt(100)]);
+      default -> {
+        // A preparation was killed just before its end.
+        Path district = Head.folderOf(voter.standing, 0);
+        Files.move(district, Disk.draftOf(district));
+      }
+    }
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> all = Files.walk(voter.standing)) {
+      return all.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  private Built night(Layout layout, Weighting weights, int ranges) {
+    Snapshot cut = voter.cut(++round);
+    payers.pay(20);
+    LedgerSource source = voter.source(cut, weights);
+    Standing standing = new Standing(voter.standing, cut::tailSince);
+    boolean lacks = random.nextInt(4) == 0;
+    Built folded = new Built(ranges, source, layout, rank -> rank > 0 && lacks ? null : standing);
+    folded.assertSameBits(new Built(3 - ranges, source, layout, _ -> null));
+    folded.assertSameGraph(new Built(1, source, null, _ -> null));
+    voter.publish(round);
+    return folded;
+  }
+
+  @Test
+  void noDamagedMissingOrOlderFileChangesAShare() throws IOException {
+    System.clearProperty(DIVIDED);
+    payers.accounts = 600;
+    payers.pay(4000);
+    Layout layout = voter.makeLayout();
+    assertTrue(voter.prepare(layout, 0).isPresent());
+    Map<Path, byte[]> older = contents();
+    payers.pay(100);
+    assertTrue(voter.prepare(layout, 0).isPresent());
+    payers.pay(100);
+    Snapshot cut = voter.cut(1);
+    LedgerSource source = voter.source(cut, Weighting.AMOUNT);
+    Standing standing = new Standing(voter.standing, cut::tailSince);
+    Built fresh = new Built(1, source, layout, _ -> null);
+    Map<Path, byte[]> whole = contents();
+    for (Path file : whole.keySet()) {
+      byte[] good = whole.get(file);
+      byte[] flipped = good.clone();
+      flipped[random.nextInt(good.length)] ^= 4;
+      byte[] cutShort = Arrays.copyOf(good, random.nextInt(good.length));
+      for (byte[] bad : Arrays.asList(flipped, cutShort, older.get(file), null)) {
+        for (Map.Entry<Path, byte[]> each : whole.entrySet()) {
+          Files.createDirectories(each.getKey().getParent());
+          Files.write(each.getKey(), each.getValue());
+        }
+        if (bad == null) Files.delete(file);
+        else Files.write(file, bad);
+        Built built = new Built(1, source, layout, _ -> standing);
+        boolean isUnused = file.toString().matches(".*residue-(count|log)");
+        assertEquals(isUnused, built.hasFolded(0), file.toString());
+        fresh.assertSameBits(built);
+      }
+    }
+  }
+
+  private Map<Path, byte[]> contents() throws IOException {
+    Map<Path, byte[]> contents = new TreeMap<>();
+    for (Path file : files()) contents.put(file, Files.readAllBytes(file));
+    return contents;
+  }
+
+  @Test
+  void whenCommunitiesChangeMuchTheRoundIsAFreshClusters() throws IOException {
+    payers.pay(30_000);
+    Layout layout = prepared(voter.makeLayout(), false);
+    assertFalse(Standing.describe(voter.standing, 0).orElseThrow().isWorn());
+    payers.communities = 13;
+    payers.pay(15_000);
+    assertTrue(voter.prepare(layout, 0).orElseThrow().isWorn());
+    assertTrue(voter.prepare(layout, 1).orElseThrow().isWorn());
+    Snapshot cut = voter.cut(1);
+    LedgerSource source = voter.source(cut, Weighting.AMOUNT);
+    Built built = new Built(2, source, layout, _ -> new Standing(voter.standing, cut::tailSince));
+    assertTrue(built.hasOwnLayout());
+    built.assertSameBits(new Built(2, source, null, _ -> null));
+  }
+
+  @Test
+  void aSweepOrANewMemberAfterThePinMakesTheRoundReadOnTheSameLayout() throws IOException {
+    payers.pay(30_000);
+    Layout layout = prepared(voter.makeLayout(), false);
+    for (Runnable change :
+        List.<Runnable>of(voter::admitTheLast, voter::loseTheFirst, voter::sweep)) {
+      change.run();
+      payers.pay(100);
+      Built built = night(layout, Weighting.AMOUNT, 2);
+      assertFalse(built.hasFolded(0) || built.hasOwnLayout());
+      assertTrue(voter.prepare(layout, 0).orElseThrow().isWorn());
+      assertTrue(night(prepared(layout, false), Weighting.AMOUNT, 1).hasFolded(0));
+    }
+  }
+
+  @Test
+  void anEmptyBankStandsUntilItHasAPair() throws IOException {
+    Layout layout = voter.makeLayout();
+    assertTrue(voter.prepare(layout, 0).isPresent());
+    assertTrue(night(layout, Weighting.AMOUNT, 1).hasFolded(0));
+    assertTrue(night(layout, Weighting.AMOUNT, 2).hasOwnLayout());
+    assertTrue(voter.prepare(layout, 0).isEmpty());
+  }
+
+  @Test
+  void aPairMayHaveMorePaymentsThanAWordCounts() throws IOException {
+    payers.pay(5000);
+    repeat("c,x1,c,x2,1", 3000);
+    repeat("c,x1,b,new,-1", 3000);
+    Layout layout = prepared(voter.makeLayout(), false);
+    repeat("c,x1,c,x2,-1", 7);
+    assertTrue(night(layout, Weighting.COUNT, 1).hasFolded(0));
+  }
+
+  private void repeat(String row, int times) {
+    voter.post(
+        IntStream.range(0, times)
+            .mapToObj(i -> row + ",2024-10-04,R" + row.hashCode() + "-" + i)
+            .toList());
+  }
+}
