@@ -153,3 +153,19 @@ machine's cores waited for its host's: the first old run was starved, and the th
 | `ddb6be6` | 11.6, 16 | 17.1, 30 | 1,201, 1,313 | 7.5, 14 | 8.0, 18 | 11, 124 | 6.9 | 31 |
 
 With no round, look-ups are a little worse than in the two old runs that had their cores. The leaders' smaller heaps may be why; that was not traced.
+
+## Machines of four cores
+
+Acknowledgments took 66 to 188 ms at the 99th percentile [at full size](where-the-time-goes.md), and a divided bank computes at all three voters. I suspected the scheduler, and the receipts that 0.7 seals for each batch.
+So one bank's voters each got four cores of a quiet machine, the full size's feed, and four threads that only spin. Each cell is the median of three spans of 12 s, in ms: p90, then p99.
+
+| The spinning threads | 6ddab9b1 | 5b69c36a |
+|---|--:|--:|
+| None | 5, 12 | 5, 11 |
+| Ordinary | 8, 15 | 8, 13 |
+| Nice 5, as a round's were on fewer than eight cores | 6, 11 | 6, 12 |
+| **Batch class, nice 5, a slice of 5 ms** | 5, 9 | 5, 10 |
+| The same at nice 10 | 4, 8 | 4, 9 |
+| Idle class | 3, 8 | 4, 8 |
+
+**Both suspects are cleared.** Busy cores alone cost a few milliseconds, and the two builds do not differ. The long slice now applies on any number of cores. What is left at full size must be the disk, the page cache or the hosts.

@@ -23,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * wait for the next tick, several times in one request. So these take a longer time slice, which
  * since Linux 6.12 lets any other go first. Their priority is only a little lower, and leaves them
  * a quarter of a contested core. At the lowest, any busy process stops a round
- * (journal/latency.md). Elsewhere, and on a machine with few cores, these are ordinary threads.
+ * (journal/latency.md). Elsewhere these are ordinary threads.
  *
  * <p>The priority is inherited and cannot be raised without privileges, so a background thread must
  * not start one that will serve clients.
  */
 public final class Background {
-  /** With fewer, the compiler or a busy client could starve a round, or hold up a safepoint. */
-  private static final int FEWEST_CORES = 8;
 
   /** Linux's own slice is at most 3 ms. */
   private static final long SLICE_NANOS = 5_000_000;
@@ -126,7 +124,6 @@ public final class Background {
     Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
     if (!"Linux".equals(System.getProperty("os.name"))
         || number == null
-        || Runtime.getRuntime().availableProcessors() < FEWEST_CORES
         || !Background.class.getModule().isNativeAccessEnabled()) {
       return null;
     }

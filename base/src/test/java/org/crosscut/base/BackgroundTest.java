@@ -21,7 +21,7 @@ class BackgroundTest {
   @Test
   void itsThreadsGiveWayButCannotStarveAndTheirStarterIsUnchanged()
       throws IOException, ExecutionException, InterruptedException {
-    assumeTrue(Files.exists(STATUS) && Runtime.getRuntime().availableProcessors() >= 8);
+    assumeTrue(Files.exists(STATUS));
     String before = scheduling();
     FutureTask<String> inside = new FutureTask<>(BackgroundTest::scheduling);
     Background.start("test", inside);

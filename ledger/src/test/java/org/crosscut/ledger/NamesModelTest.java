@@ -121,8 +121,8 @@ class NamesModelTest {
       assertEquals(kept.size(), bank.ledger.nameCount());
       clean.add(kept.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
       assertEquals(clean.dealings(), bank.dealings());
-      Snapshot expected = clean.cut(-1, 0);
-      Snapshot cut = bank.cut(-1, 0);
+      Snapshot expected = clean.cut(Long.MAX_VALUE, 0);
+      Snapshot cut = bank.cut(Long.MAX_VALUE, 0);
       assertEquals(expected.transfers(), cut.transfers());
       assertEquals(0, expected.amount().compareTo(cut.amount()));
       assertEquals(Replica.mirrors(expected), Replica.mirrors(cut));

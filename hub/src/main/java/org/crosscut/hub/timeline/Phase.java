@@ -37,7 +37,7 @@ record Phase(String where, List<Part> parts) {
         seconds(parts.stream().mapToLong(part -> part.stage.beganMillis()).min().orElseThrow()),
         machines,
         when(ends, Math.ceilDiv(machines, 2)),
-        when(ends, Math.ceilDiv(9 * machines, 10)),
+        when(ends, Math.round(0.9f * machines)),
         when(ends, machines),
         unfinished.isEmpty() ? last.stage.last() : null,
         unfinished.isEmpty() ? why(last) : null,
