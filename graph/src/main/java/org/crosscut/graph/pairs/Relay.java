@@ -14,6 +14,7 @@ import org.crosscut.bsp.Team;
  *
  * <pre>
  * Message = tile:u32 Part{arrays} result
+ * Part    = length:u32 byte{length}
  * </pre>
  */
 final class Relay {
@@ -38,12 +39,15 @@ final class Relay {
   void done(int tile, byte[] result) {
     results[tile] = result;
     if (team.size() == 1) return;
-    long parts = Arrays.stream(written).mapToLong(some -> some.part(tiles, tile).byteSize()).sum();
-    ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(Integer.BYTES + parts + result.length));
+    List<MemorySegment> parts =
+        Arrays.stream(written)
+            .map(some -> some.isWritten().test(tile) ? some.part(tiles, tile) : MemorySegment.NULL)
+            .toList();
+    long bytes = parts.stream().mapToLong(part -> Integer.BYTES + part.byteSize()).sum();
+    ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(Integer.BYTES + bytes + result.length));
     out.putInt(tile);
-    for (Shared some : written) {
-      MemorySegment part = some.part(tiles, tile);
-      take(out, part.byteSize()).copyFrom(part);
+    for (MemorySegment part : parts) {
+      take(out.putInt((int) part.byteSize()), part.byteSize()).copyFrom(part);
     }
     sendInTurn(tile, out.put(result).array());
   }
@@ -78,8 +82,7 @@ final class Relay {
   private void read(ByteBuffer in) {
     int tile = in.getInt();
     for (Shared some : written) {
-      MemorySegment part = some.part(tiles, tile);
-      part.copyFrom(take(in, part.byteSize()));
+      some.part(tiles, tile).copyFrom(take(in, in.getInt()));
     }
     results[tile] = Arrays.copyOfRange(in.array(), in.position(), in.limit());
   }

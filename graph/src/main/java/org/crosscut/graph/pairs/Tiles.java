@@ -289,11 +289,6 @@ public final class Tiles {
   }
 
   /** As {@link #share(byte[])}. */
-  public void share(char[] values) {
-    share(MemorySegment.ofArray(values), Character.BYTES);
-  }
-
-  /** As {@link #share(byte[])}. */
   public void share(int[] values) {
     share(MemorySegment.ofArray(values), Integer.BYTES);
   }

@@ -40,7 +40,7 @@ final class Support {
             give(tile, local, slow, budget.slow() / budget.single(), offset(bank), codes);
           }
         },
-        Shared.of(codes));
+        Shared.of(codes).where(tile -> share.tiles().from(tile) >= share.own()));
     return codes;
   }
 

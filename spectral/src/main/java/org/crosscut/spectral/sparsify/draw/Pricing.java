@@ -16,12 +16,17 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  * journal/local-repairs.md.
  */
 final class Pricing {
-  private static final int LEAST_SWEEPS = 2;
   private static final int MOST_SWEEPS = 5;
   private static final float MAX_PRICE_MOVE = 4;
 
   /** The move that follows settles a tile whose mean had at most this many allowances. */
   private static final double NEARLY = 1.35;
+
+  /**
+   * The first move settles a tile whose mean is within the allowance, unless a row has more than
+   * this many. A second sweep would take a tenth off its worst rows, and spare no edge.
+   */
+  private static final double WORST_AT_FIRST = 3;
 
   /** A row with this many times the mean number of pairs begins above the first price. */
   private static final float USUAL_ROWS = 2;
@@ -45,13 +50,10 @@ final class Pricing {
     Pricing pricing = new Pricing(share, ends);
     pricing.guess(share);
     for (int sweeps = 1; ; sweeps++) {
-      boolean maySettle = sweeps >= LEAST_SWEEPS;
-      double open =
-          share
-              .sums(
-                  1,
-                  (tile, into) -> into[0] = pricing.sweep(tile, maySettle),
-                  Shared.of(pricing.price))[0];
+      boolean isFirst = sweeps == 1;
+      boolean[] wasSettled = pricing.isSettled.clone();
+      Shared moved = Shared.of(pricing.price).where(tile -> !wasSettled[tile]);
+      double open = share.sums(1, (tile, into) -> into[0] = pricing.sweep(tile, isFirst), moved)[0];
       ends.adopt(pricing.price);
       if (open == 0 || sweeps == MOST_SWEEPS) return;
     }
@@ -74,7 +76,7 @@ final class Pricing {
   }
 
   /** Returns one if the tile needs another. */
-  private int sweep(Tile tile, boolean maySettle) {
+  private int sweep(Tile tile, boolean isFirst) {
     int index = tile.index();
     if (tile.isOfGhosts() || isSettled[index]) {
       return 0;
@@ -83,14 +85,17 @@ final class Pricing {
     Sums raw = new Sums(tile);
     sum(tile, variance, raw);
     float allowance = ends.budget().rowVariance();
+    float worst = 0;
     for (int v = tile.from(), to = tile.to(), lowest = ends.lowestPrice(); v < to; v++) {
       // At f times its rates, a row has the variance raw / f - (raw - variance).
       float factor = (float) (raw.of(v) / (allowance + raw.of(v) - variance.of(v)));
       float move = Float.isNaN(factor) ? 1 : factor * factor;
       move = Magnitudes.max(1 / MAX_PRICE_MOVE, Magnitudes.min(move, MAX_PRICE_MOVE));
       price[v] = ends.priceTimes(v, move, lowest);
+      worst = Magnitudes.max(worst, Float.isNaN(factor) ? 0 : (float) variance.of(v));
     }
-    isSettled[index] = maySettle && mean(tile, variance) <= NEARLY * allowance;
+    double mean = mean(tile, variance) / allowance;
+    isSettled[index] = isFirst ? mean <= 1 && worst <= WORST_AT_FIRST * allowance : mean <= NEARLY;
     return isSettled[index] ? 0 : 1;
   }
 

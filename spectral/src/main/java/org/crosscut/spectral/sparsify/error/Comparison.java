@@ -49,7 +49,10 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
   /** The same for some of the tiles. */
   void pass(IntPredicate isWanted, Scan... scans) {
     Shared[] written =
-        Arrays.stream(scans).flatMap(scan -> scan.written().stream()).toArray(Shared[]::new);
+        Arrays.stream(scans)
+            .flatMap(scan -> scan.written().stream())
+            .map(some -> some.where(isWanted))
+            .toArray(Shared[]::new);
     List<List<byte[]>> byTile =
         tiles().gather(index -> read(index, isWanted.test(index), scans), written).stream()
             .map(message -> Segments.read(new ByteReader(message)))
