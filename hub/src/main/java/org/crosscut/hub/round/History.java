@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * rounds, the newest counts and the other banks are left out. All methods are collective.
  */
 final class History {
-  private final Merged merged;
   private final Graph graph;
   private final long since;
   private final int banks;
@@ -34,16 +33,10 @@ final class History {
   /** The banks that have that round's labels. */
   private final int[] witnesses;
 
-  /** The witnesses' among this rank's pages. */
-  private final int[] told;
-
-  /** Their labels, which stay coded while the solver needs the heap. */
-  private final List<byte[]> coded;
-
-  private int @Nullable [] decoded;
+  /** By owned vertex, unless no bank has any. */
+  private final int[] earlier;
 
   History(Merged merged, Courier courier) {
-    this.merged = merged;
     this.graph = merged.graph();
     long[] rounds =
         Banks.hear(courier, merged.layout().banks(), EarlierLabels.TOPIC).stream()
@@ -53,27 +46,19 @@ final class History {
     this.since = Arrays.stream(rounds).max().orElse(Lineage.NO_ROUND);
     this.witnesses = IntStream.range(0, rounds.length).filter(b -> rounds[b] == since).toArray();
     List<Page> own = merged.pages();
-    this.told = Indices.where(own.size(), i -> isKnown() && rounds[own.get(i).bank()] == since);
-    this.coded =
+    int[] told = Indices.where(own.size(), i -> isKnown() && rounds[own.get(i).bank()] == since);
+    List<byte[]> coded =
         new PageBundles(courier, EarlierLabels.TOPIC)
             .receive(Arrays.stream(told).mapToObj(i -> own.get(i).place()).toList());
-  }
-
-  /** By owned vertex. */
-  private int[] earlier() {
-    if (decoded == null) {
-      int[] labels = new int[graph.owned()];
-      Arrays.fill(labels, Overlaps.UNKNOWN);
-      Parallel.forEach(
-          told.length,
-          i -> {
-            Page page = merged.pages().get(told[i]);
-            int[] read = EarlierLabels.decodePage(coded.get(i), merged.runs().get(told[i]));
-            System.arraycopy(read, 0, labels, merged.firstSlot(page), page.rows());
-          });
-      decoded = labels;
-    }
-    return decoded;
+  this.earlier = new int[isKnown() ? graph.owned() : 0];
+    if (told.length < own.size()) Arrays.fill(earlier, Overlaps.UNKNOWN);
+    Parallel.forEach(
+        told.length,
+        i -> {
+          Page page = own.get(told[i]);
+          int[] read = EarlierLabels.decodePage(coded.get(i), merged.runs().get(told[i]));
+          System.arraycopy(read, 0, earlier, merged.firstSlot(page), page.rows());
+        });
   }
 
   /**
@@ -96,16 +81,14 @@ final class History {
     return since != Lineage.NO_ROUND;
   }
 
-  /** The solution to publish in place of a fresh one. */
+  /** The solution to send in place of a fresh one. Its clusters are {@linkplain #name named} later. */
   Solution carryOn(Solution fresh, RoundSpec spec) {
-    if (since == Lineage.NO_ROUND) {
+    // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
+    if (!isKnown() || spec.method() == Method.TEXTBOOK || LastingIds.isQuiet(graph, fresh, earlier, spec.k())) {
       return fresh;
     }
-    Solution matched = LastingIds.match(graph, fresh, earlier(), spec.k());
-    // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
-    return spec.method() == Method.TEXTBOOK
-        ? matched
-        : LastingIds.steady(graph, matched, earlier(), spec.k(), spec.seed());
+    Solution matched = LastingIds.match(graph, fresh, earlier, spec.k());
+    return LastingIds.steady(graph, matched, earlier, spec.k(), spec.seed());
   }
 
   /**
@@ -125,7 +108,7 @@ final class History {
     if (since == Lineage.NO_ROUND) {
       return new Names(IntStream.range(0, limit).toArray(), Lineage.none(limit));
     }
-    Overlaps overlaps = Overlaps.count(graph, refined, earlier());
+    Overlaps overlaps = Overlaps.count(graph, refined, earlier);
     int[] ids = LastingIds.ids(graph.team(), overlaps, k, limit);
     return new Names(
         ids, Descent.of(since, overlaps.renamed(ids), limit, id -> earlierSize(previous, id)));

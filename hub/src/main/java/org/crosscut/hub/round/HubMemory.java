@@ -15,7 +15,7 @@ public final class HubMemory {
 
   // While it solves.
   private static final double SOLVING_A_SLOT = 14;
-  private static final double SOLVING_A_VERTEX = 14;
+  private static final double SOLVING_A_VERTEX = 18;
 
   /** At the first rank, which may join flows meanwhile: 100 bytes a link, by arithmetic. */
   private static final double FLOWS_ANY_VERTEX = 2;

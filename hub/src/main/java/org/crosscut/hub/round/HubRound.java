@@ -80,7 +80,6 @@ public final class HubRound {
     Graph graph = merged.graph();
     int vertices = graph.partition().total();
     int k = spec.k();
-    progress.stage("lasting ids");
     Solution solution = history.carryOn(solved.fresh().solution(), spec);
     int limit = k + solution.islands();
 

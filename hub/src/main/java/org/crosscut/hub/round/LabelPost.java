@@ -64,7 +64,7 @@ final class LabelPost {
   }
 
   private void sendPages(Courier courier, String topic, IntFunction<byte[]> encode) {
-    new PageBundles(courier, topic).send(places(), Parallel.map(merged.pages().size(), encode));
+    new PageBundles(courier, topic).send(places(), encode);
   }
 
   private List<PageBundles.Place> places() {
@@ -87,12 +87,13 @@ final class LabelPost {
 
   /** Waits for the banks' refinement, and returns a new array of the final labels by slot. */
   int[] receiveChanges(Courier courier) {
+    // While the banks still work.
+    int[] changed = label.clone();
     List<Page> own = merged.pages();
     List<byte[]> coded = new PageBundles(courier, LabelChanges.TOPIC).receive(places());
     List<LabelChanges> changes =
         Parallel.map(own.size(), i -> LabelChanges.decode(coded.get(i), k, own.get(i).rows()));
     Graph graph = merged.graph();
-    int[] changed = label.clone();
     long[] moved = new long[Math.ceilDiv(graph.owned(), Long.SIZE)];
     for (int i = 0; i < own.size(); i++) {
       int[] places = changes.get(i).places();

@@ -64,6 +64,7 @@ final class Solving {
       Merged merged = ready.merged;
       try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
         Fresh fresh = keptSolution.get(team, null, () -> cluster(ready, progress));
+        progress.stage("lasting ids");
         return new Solved(indexes.await(), merged, fresh, history.await());
       }
     }

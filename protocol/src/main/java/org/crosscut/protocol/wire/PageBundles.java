@@ -1,5 +1,8 @@
 package org.crosscut.protocol.wire;
 
+import org.crosscut.base.Parallel;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,13 +51,26 @@ public record PageBundles(Courier courier, String topic) {
 
   /** Sends a body for each place. Between them, a site's ranks must send every page once. */
   public void send(List<Place> places, List<byte[]> bodies) {
-    for (int from = 0, to = 1; from < places.size(); from = to++) {
-      Place first = places.get(from);
-      while (to < places.size()
-          && places.get(to).equals(first.plus(to - from))
-          && places.get(to).page % PAGES > 0) to++;
-      courier.send(first.site, Topics.piece(topic, first.page), encode(bodies.subList(from, to)));
-    }
+    send(places, bodies::get);
+  }
+
+  /** The same, where several threads make the bodies, and each bundle leaves once it has its own. */
+  public void send(List<Place> places, IntFunction<byte[]> bodies) {
+    int[] starts = IntStream.rangeClosed(0, places.size()).filter(i -> isBorder(places, i)).toArray();
+    Parallel.forEach(
+        starts.length - 1,
+        bundle -> {
+          int from = starts[bundle];
+          byte[] coded = encode(Parallel.map(starts[bundle + 1] - from, i -> bodies.apply(from + i)));
+          courier.send(places.get(from).site, Topics.piece(topic, places.get(from).page), coded);
+        });
+  }
+
+  private static boolean isBorder(List<Place> places, int i) {
+    return i == 0
+        || i == places.size()
+        || places.get(i).page % PAGES == 0
+        || !places.get(i).equals(places.get(i - 1).plus(1));
   }
 
   /** Waits for the body for each place. */

@@ -46,6 +46,28 @@ public final class LastingIds {
 
   private LastingIds() {}
 
+  /**
+   * Whether so few accounts have left their clusters' heirs that {@link #steady} would change
+   * nothing. It needs no array, so the labels of a usual night can leave as they are.
+   */
+  public static boolean isQuiet(Graph graph, Solution fresh, int[] earlier, int k) {
+    Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
+    int[] id = graph.team().rank() == 0 ? Matching.ids(overlaps, k, k + fresh.islands()) : new int[0];
+    long[] movedAndAll = new long[2];
+    for (int cell = 0; cell < overlaps.size(); cell++) {
+      int before = overlaps.before()[cell];
+      if (overlaps.now()[cell] < k && before >= 0 && before < k) {
+        movedAndAll[0] += id[overlaps.now()[cell]] == before ? 0 : overlaps.accounts()[cell];
+        movedAndAll[1] += overlaps.accounts()[cell];
+      }
+    }
+    return areFew(Collectives.sum(graph.team(), movedAndAll));
+  }
+
+  private static boolean areFew(long[] movedAndAll) {
+    return movedAndAll[0] <= QUIET_SHARE * movedAndAll[1];
+  }
+
   /** The same partition, with each cluster and island named after its forerunner. */
   public static Solution match(Graph graph, Solution fresh, int[] earlier, int k) {
     Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
@@ -73,8 +95,7 @@ public final class LastingIds {
     IntPredicate inBoth = v -> fresh[v] < k && earlier[v] >= 0 && earlier[v] < k;
     long[] moved = Marks.where(graph.owned(), v -> earlier[v] != fresh[v] && inBoth.test(v));
     long[] counts = {Marks.count(moved), Marks.count(Marks.where(graph.owned(), inBoth))};
-    long[] movedAndAll = Collectives.sum(graph.team(), counts);
-    if (movedAndAll[0] <= QUIET_SHARE * movedAndAll[1]) {
+    if (areFew(Collectives.sum(graph.team(), counts))) {
       return matched;
     }
     int[] old = fresh.clone();
