@@ -54,6 +54,25 @@ public final class Distinct {
     }
   }
 
+  /** The same for many ids that lie close together, with one atomic write for each 32. */
+  public void addClose(int[] ids, int count) {
+    Hoist.arrays(ids, words);
+    int least = Integer.MAX_VALUE;
+    int most = 0;
+    for (int i = 0; i < count; i++) {
+      least = Math.min(least, ids[i]);
+      most = Math.max(most, ids[i]);
+    }
+    int first = least >> SHIFT;
+    int[] bits = new int[Math.max(0, (most >> SHIFT) - first + 1)];
+    for (int i = 0; i < count; i++) {
+      bits[(ids[i] >> SHIFT) - first] |= 1 << ids[i];
+    }
+    for (int i = 0; i < bits.length; i++) {
+      var _ = (long) WORDS.getAndBitwiseOr(words, first + i, Integer.toUnsignedLong(bits[i]));
+    }
+  }
+
   /** Adds one. No other thread may add any with the same quotient by 32 meanwhile. */
   public void add(int id) {
     words[id >> SHIFT] |= 1L << (id & (Integer.SIZE - 1));

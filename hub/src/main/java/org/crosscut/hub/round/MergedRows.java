@@ -138,11 +138,11 @@ final class MergedRows {
     int size = start[rows];
     target = IntArrays.grow(target, size, 0);
     code = IntArrays.grow(code, size, 0);
-    long order = leastRise(sorted, size);
+    boolean mayRepeat = !ascend(sorted, size, 1);
     // Only blocks that differ from page to page can have put a far key among the near ones.
-    if (order < -1) Counts.finishRowsInPlace(sorted, start);
+    if (mayRepeat && !ascend(sorted, size, 0)) Counts.finishRowsInPlace(sorted, start);
     split(sorted, size, target, code);
-    if (order < 0) joinRepeats(size, firstVertex + firstRow);
+    if (mayRepeat) joinRepeats(size, firstVertex + firstRow);
   }
 
   /**
@@ -194,14 +194,14 @@ final class MergedRows {
     }
   }
 
-  /** The least rise from one entry to the next, less one. */
-  private static long leastRise(long[] keys, int size) {
+  /** Whether the entries rise by at least so much each. */
+  private static boolean ascend(long[] keys, int size, long least) {
     Hoist.arrays(keys, keys);
-    long least = 0;
+    long any = 0;
     for (int i = 1; i < size; i++) {
-      least = Math.min(least, (keys[i] >>> EntryCode.BITS) - (keys[i - 1] >>> EntryCode.BITS) - 1);
+      any |= (keys[i] >>> EntryCode.BITS) - (keys[i - 1] >>> EntryCode.BITS) - least;
     }
-    return least;
+    return any >= 0;
   }
 
   /** Two banks each list a pair of their accounts that pay each other. */

@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import org.crosscut.protocol.wire.SplitReader;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class NearEntries {
 
   private final NearParts parts;
   private final int firstVertex;
-  private final SplitPage.Reader reader = new SplitPage.Reader();
+  private final SplitReader reader = new SplitReader();
   private final Deque<Dealt> open = new ArrayDeque<>();
   private final Deque<Dealt> spare = new ArrayDeque<>();
   private int nextPart;
@@ -72,24 +73,34 @@ final class NearEntries {
   }
 
   private Dealt deal(Tiling.Page page) {
-    EdgePage edges = reader.page();
     Dealt dealt = spare.isEmpty() ? new Dealt() : spare.removeLast();
     dealt.firstPage = (page.firstVertex() - firstVertex) >> PAGE_BITS;
     // Rows are counted from the first of that page.
     int skipped = (page.firstVertex() - firstVertex) & (Graph.PAGE_ROWS - 1);
-    int shift = skipped - edges.firstRow();
-    dealt.lowerStart = new int[Math.ceilDiv(skipped + edges.rows(), Graph.PAGE_ROWS) + 1];
-    Arrays.setAll(
-        dealt.lowerStart,
-        i -> edges.start()[Math.clamp(((long) i << PAGE_BITS) - skipped, 0, edges.rows())]);
-    int size = edges.start()[edges.rows()];
+    int shift = skipped + page.firstOfBank() - page.firstVertex();
+    dealt.lowerStart = new int[Math.ceilDiv(skipped + page.rows(), Graph.PAGE_ROWS) + 1];
+    Arrays.setAll(dealt.lowerStart, i -> edgesBefore((i << PAGE_BITS) - skipped));
+ int size = reader.size();
     dealt.upperStart = new int[Math.ceilDiv(reader.reach() + shift, Graph.PAGE_ROWS) + 1];
-    count(edges.target(), size, shift, dealt.upperStart);
+    count(reader.target(), size, shift, dealt.upperStart);
     Counts.toStartsInPlace(dealt.upperStart);
     dealt.atLower = LongArrays.grow(dealt.atLower, size, 0);
     dealt.atUpper = LongArrays.grow(dealt.atUpper, size, 0);
     scatter(page, size, skipped, dealt);
     return dealt;
+  }
+
+  private int edgesBefore(int row) {
+    int low = 0;
+    for (int high = reader.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (reader.source()[middle] < row) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private static void count(int[] target, int size, int shift, int[] counts) {
@@ -101,8 +112,8 @@ final class NearEntries {
 
   private void scatter(Tiling.Page page, int size, int skipped, Dealt into) {
     int[] source = reader.source();
-    int[] target = reader.page().target();
-    int[] step = reader.page().step();
+    int[] target = reader.target();
+    int[] step = reader.step();
     int[] next = into.upperStart.clone();
     long[] atLower = into.atLower;
     long[] atUpper = into.atUpper;

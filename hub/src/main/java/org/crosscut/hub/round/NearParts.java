@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import org.crosscut.protocol.wire.SplitReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -104,7 +105,7 @@ final class NearParts {
   }
 
   /** Reads a page's part, unless it can have no edge at this vertex or a later one. */
-  boolean read(int number, int vertex, SplitPage.Reader reader) {
+  boolean read(int number, int vertex, SplitReader reader) {
     if (reach[number] <= vertex) return false;
     Page page = page(number);
     byte[] body = number < firstOwn ? borrowed.get(number) : uploaded.near(number - firstOwn);

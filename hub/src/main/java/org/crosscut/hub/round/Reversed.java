@@ -42,6 +42,7 @@ final class Reversed {
   private static final int USUAL_BUCKETS = 1 << 10;
 
   private static final int BUCKETS_A_BATCH = 4;
+  private static final int IDS_A_TASK = 1 << 21;
 
   /** In a wave: enough for a voter's threads. */
   private static final int BATCHES_OF_A_STREAM = 8;
@@ -70,6 +71,15 @@ final class Reversed {
       }
     }
   }
+
+  /**
+   * One range's batch for each rank.
+   *
+   * @param starts by bucket of any rank, in {@code rows}
+   * @param rows each edge's in its bucket
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Dealt(List<Batch> byRank, int[] starts, char[] rows) {}
 
   /** One thread's copy of some reversed edges. */
   static final class Edges {
@@ -122,9 +132,10 @@ final class Reversed {
     Waves waves = new Waves(tiling, BUCKETS_A_BATCH << bucketBits, BATCHES_OF_A_STREAM);
     for (List<Waves.Range> wave : waves.of(team.rank(), tiling.stretches(team.rank(), v -> v))) {
       wave.forEach(rows -> uploaded.await(rows.from(), rows.to()));
-      exchange(
-          Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(uploaded, wave.get(i), edges))),
-          scratch);
+      List<Dealt> dealt =
+          Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(uploaded, wave.get(i), edges)));
+      Parallel.forRange(ids.total(), IDS_A_TASK, (from, to) -> meetEnds(dealt, from, to));
+      exchange(dealt.stream().map(Dealt::byRank).toList(), scratch);
     }
     batches.sort(Comparator.comparingInt(Batch::firstSource));
   }
@@ -142,15 +153,12 @@ final class Reversed {
     return batches.stream().mapToLong(Batch::size).sum();
   }
 
-  /** One range's batch for each rank. */
-  private List<Batch> deal(Uploaded uploaded, Waves.Range rows, Edges dealt) {
+  private Dealt deal(Uploaded uploaded, Waves.Range rows, Edges dealt) {
     Uploaded.Edges listed = dealt.listed;
     uploaded.read(rows.from(), rows.to(), listed);
     dealt.makeRoom(listed.size);
     markPaid(listed);
-    if (team.size() > 1) {
-      neighbours.addAll(dealt.source, 0, listOutside(listed, dealt.source));
-    }
+    
     int[] starts = countInPlace(listed.target, listed.size);
     Counts.toStartsInPlace(starts);
     int firstSource = tiling.vertices().first(team.rank()) + rows.from();
@@ -166,7 +174,13 @@ final class Reversed {
       Column gaps = listed.coder.write(dealt.source, first, end);
       byRank.add(new Batch(firstSource, own, gaps, listed.coder.write(dealt.end, first, end)));
     }
-    return byRank;
+    char[] rowInBucket = new char[team.size() == 1 ? 0 : listed.size];
+    int[] end = dealt.end;
+    Hoist.arrays(end, rowInBucket);
+    for (int e = 0, mask = (1 << bucketBits) - 1; e < rowInBucket.length; e++) {
+      rowInBucket[e] = (char) (end[e] & mask);
+    }
+    return new Dealt(byRank, starts, rowInBucket);
   }
 
   private void markPaid(Uploaded.Edges edges) {
@@ -183,17 +197,27 @@ final class Reversed {
     }
   }
 
-  private int listOutside(Uploaded.Edges edges, int[] into) {
-    int[] target = edges.target;
-    Hoist.arrays(target, into);
-    int first = tiling.vertices().first(team.rank());
-    int last = tiling.vertices().first(team.rank() + 1) - 1;
-    int count = 0;
-    for (int e = 0, size = edges.size; e < size; e++) {
-      into[count] = target[e];
-      count += ((target[e] - first) | (last - target[e])) >>> 31;
+  /**
+   * Counts the ends of a wave's edges among the neighbours. Bucket by bucket they are in the cache,
+   * and a thread that has a range of ids to itself needs no atomic writes.
+   */
+  private void meetEnds(List<Dealt> wave, int fromId, int toId) {
+    Partition ids = tiling.vertices();
+    for (int rank = 0; rank < team.size(); rank++) {
+      int from = Math.max(fromId, ids.first(rank)) - ids.first(rank);
+      int to = Math.min(toId, ids.first(rank + 1)) - ids.first(rank);
+      if (rank == team.rank() || from >= to) continue;
+      for (int bucket = from >> bucketBits; bucket <= (to - 1) >> bucketBits; bucket++) {
+        int firstId = ids.first(rank) + (bucket << bucketBits);
+        for (Dealt dealt : wave) {
+          int at = buckets.first(rank) + bucket;
+          for (int e = dealt.starts[at], end = dealt.starts[at + 1]; e < end; e++) {
+            int id = firstId + dealt.rows[e];
+            if (id >= fromId && id < toId) neighbours.add(id);
+          }
+        }
+      }
     }
-    return count;
   }
 
   /** Makes each id its bucket above its row, and counts them by bucket. */
@@ -252,7 +276,7 @@ final class Reversed {
     for (int bucket = 0; bucket + 1 < batch.starts.length; bucket++) {
       batch.addUp(scratch.source, batch.starts[bucket], batch.starts[bucket + 1]);
     }
-    neighbours.addAll(scratch.source, 0, batch.size());
+    neighbours.addClose(scratch.source, batch.size());
   }
 
   /** Reads the edges into one of this rank's buckets, by source. */

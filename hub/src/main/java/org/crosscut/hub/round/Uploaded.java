@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import org.crosscut.protocol.wire.SplitReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -52,7 +53,7 @@ final class Uploaded implements AutoCloseable {
   /** One thread's copy of the edges of some rows, with its scratch space. */
   static final class Edges {
     final Column.Coder coder = new Column.Coder();
-    private final SplitPage.Reader reader = new SplitPage.Reader();
+    private final SplitReader reader = new SplitReader();
     int size;
 
     // By edge: the global ids of its ends, and its EntryCode.
@@ -181,7 +182,7 @@ final class Uploaded implements AutoCloseable {
       scratch.reader.readFar(body, layers);
       runs[number] = scratch.reader.runs();
       reach[number] = page.firstOfBank() + scratch.reader.reach();
-      store(number, scratch.reader.page(), ghosts[page.bank()], scratch);
+      store(number, scratch.reader.byRow(), ghosts[page.bank()], scratch);
       return;
     }
     boolean isFirst = starts[number] == null;

@@ -136,7 +136,7 @@ class FormatsTest {
       assertArrayEquals(page.start(), read.start());
       assertArrayEquals(page.target(), read.target());
       assertArrayEquals(page.step(), read.step());
-      SplitPage.Reader reader = new SplitPage.Reader();
+      SplitReader reader = new SplitReader();
       assertTruncationRefused(split.far(), bytes -> reader.readFar(bytes, layers));
       assertTruncationRefused(split.near(), bytes -> reader.readNear(bytes, layers));
     });
@@ -149,15 +149,15 @@ class FormatsTest {
       EdgePage page = page(random, 0, 30, 50);
       byte[] far = Envelope.open("edge-far", 1, SplitPage.of(page, new int[] {0, 9, 30}, 50).far());
       far[random.nextInt(far.length)] ^= (byte) (1 << random.nextInt(8));
-      SplitPage.Reader reader = new SplitPage.Reader();
+      SplitReader reader = new SplitReader();
       try {
         reader.readFar(Envelope.seal("edge-far", 1, far), new EdgeLayers(0, 30, 50));
       } catch (FormatException _) {
         return;
       }
-      for (int e = 0; e < reader.page().start()[30]; e++) {
+      for (int e = 0; e < reader.size(); e++) {
         assertTrue(
-            reader.source()[e] < reader.page().target()[e] && reader.page().target()[e] < 50);
+            reader.source()[e] < reader.target()[e] && reader.target()[e] < 50);
       }
     });
   }
