@@ -139,9 +139,9 @@ public final class AuditGraph {
       Function<Parts.Part, List<byte[]>> layers) {
     byte[] of(Page page) {
       int bank = page.bank();
-      List<byte[]> coded = new ArrayList<>(layers.apply(layout.part(page)));
-      if (uploads.get(bank).partsAPage() > 1) {
-        coded.addAll(layers.apply(layout.restOf(layout.part(page))));
+      List<byte[]> coded = new ArrayList<>();
+      for (int later = 0; later < uploads.get(bank).partsAPage(); later++) {
+        coded.addAll(layers.apply(layout.after(layout.part(page), later)));
       }
       EdgePage edges = layout.header(bank).page(page.index()).decode(coded, _ -> {});
       for (Patch patch : patches.get(bank)) edges = patch.applyTo(edges);

@@ -3,6 +3,7 @@ package org.crosscut.hub.round;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.Upload;
@@ -24,8 +26,10 @@ final class Delivery implements Parts {
   /** One thread fetches all the parts of a bank that has no more. */
   private static final int FEW_PARTS = 16;
 
+  private static final int MOST_LAYERS = 3;
+
   @SuppressWarnings("ArrayRecordComponent")
-  private record Arrival(int place, Part part, byte[] body) {}
+  private record Arrival(int place, int layer, Part part, byte[] body) {}
 
   private final long round;
   private final Courier courier;
@@ -92,29 +96,32 @@ final class Delivery implements Parts {
         () -> {
           var _ = admission.get();
         },
-        arrived -> {
-          Map<Boolean, List<Arrival>> areFirst =
-              arrived.stream()
-                  .collect(Collectors.partitioningBy(it -> it.part.equals(parts.get(it.place))));
-          read(areFirst.getOrDefault(true, List.of()), reader);
-          read(areFirst.getOrDefault(false, List.of()), reader);
-        });
+        arrived ->
+            arrived.stream()
+                .collect(Collectors.groupingBy(Arrival::layer, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(layer -> read(layer, reader)));
   }
 
   private void receive(List<Part> parts, List<Integer> places, Consumer<Arrival> sink) {
-    List<Integer> layered = new ArrayList<>();
-    for (int place : places) {
-      Arrival arrival = receive(place, parts.get(place));
-      if (EdgeLayers.isFirstOfTwo(arrival.body)) layered.add(place);
-      sink.accept(arrival);
+    List<Integer> open = places;
+    for (int layer = 0; layer < MOST_LAYERS; layer++) {
+      List<Integer> further = new ArrayList<>();
+      for (int place : open) {
+        Arrival arrival = receive(place, layer, layout.after(parts.get(place), layer));
+        if (EdgeLayers.hasNext(arrival.body)) further.add(place);
+        sink.accept(arrival);
+      }
+      open = further;
     }
-    layered.forEach(place -> sink.accept(receive(place, layout.restOf(parts.get(place)))));
+    if (!open.isEmpty()) throw new FormatException("a page has over " + MOST_LAYERS + " parts");
   }
 
-  private Arrival receive(int place, Part part) {
+  private Arrival receive(int place, int layer, Part part) {
     byte[] sealed = courier.receive(part.bank(), topic.apply(part));
     return new Arrival(
         place,
+        layer,
         part,
         Upload.body(round, part.bank(), layout.cut(part.bank()), part.number(), sealed));
   }

@@ -50,7 +50,7 @@ final class History {
     List<byte[]> coded =
         new PageBundles(courier, EarlierLabels.TOPIC)
             .receive(Arrays.stream(told).mapToObj(i -> own.get(i).place()).toList());
-  this.earlier = new int[isKnown() ? graph.owned() : 0];
+    this.earlier = new int[isKnown() ? graph.owned() : 0];
     if (told.length < own.size()) Arrays.fill(earlier, Overlaps.UNKNOWN);
     Parallel.forEach(
         told.length,
@@ -81,10 +81,14 @@ final class History {
     return since != Lineage.NO_ROUND;
   }
 
-  /** The solution to send in place of a fresh one. Its clusters are {@linkplain #name named} later. */
+  /**
+   * The solution to send in place of a fresh one. Its clusters are {@linkplain #name named} later.
+   */
   Solution carryOn(Solution fresh, RoundSpec spec) {
     // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
-    if (!isKnown() || spec.method() == Method.TEXTBOOK || LastingIds.isQuiet(graph, fresh, earlier, spec.k())) {
+    if (!isKnown()
+        || spec.method() == Method.TEXTBOOK
+        || LastingIds.isQuiet(graph, fresh, earlier, spec.k())) {
       return fresh;
     }
     Solution matched = LastingIds.match(graph, fresh, earlier, spec.k());

@@ -105,10 +105,10 @@ final class Layout {
     return new Parts.Part(page.bank(), rosterPages[page.bank()] + page.index());
   }
 
-  /** The second part of a page whose first is this part. */
-  Parts.Part restOf(Parts.Part first) {
+  /** The part of the same page that comes so many later. */
+  Parts.Part after(Parts.Part part, int later) {
     return new Parts.Part(
-        first.bank(), first.number() + EdgePage.count(header(first.bank()).vertices()));
+        part.bank(), part.number() + later * EdgePage.count(header(part.bank()).vertices()));
   }
 
   Tiling tiling(int ranks) {

@@ -79,7 +79,7 @@ final class MergedRows {
   }
 
   private void deal(int firstVertex) {
-    Uploaded.Edges listed = edges.listed;
+    Listed.Edges listed = edges.listed;
     Arrays.fill(keyStart, 0);
     count(edges.end, edges.size, 0);
     count(listed.source, listed.size, firstVertex);
@@ -111,7 +111,7 @@ final class MergedRows {
     }
   }
 
-  private void deal(Uploaded.Edges listed, int firstVertex) {
+  private void deal(Listed.Edges listed, int firstVertex) {
     int[] source = listed.source;
     int[] other = listed.target;
     int[] itsCode = listed.code;

@@ -1,6 +1,5 @@
 package org.crosscut.hub.round;
 
-import org.crosscut.protocol.wire.SplitReader;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,8 +10,7 @@ import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
-import org.crosscut.protocol.wire.EdgePage;
-import org.crosscut.protocol.wire.SplitPage;
+import org.crosscut.protocol.wire.SplitReader;
 
 /**
  * One thread's walk along some rows, which gives their near entries as keys of {@link MergedRows},
@@ -80,7 +78,7 @@ final class NearEntries {
     int shift = skipped + page.firstOfBank() - page.firstVertex();
     dealt.lowerStart = new int[Math.ceilDiv(skipped + page.rows(), Graph.PAGE_ROWS) + 1];
     Arrays.setAll(dealt.lowerStart, i -> edgesBefore((i << PAGE_BITS) - skipped));
- int size = reader.size();
+    int size = reader.size();
     dealt.upperStart = new int[Math.ceilDiv(reader.reach() + shift, Graph.PAGE_ROWS) + 1];
     count(reader.target(), size, shift, dealt.upperStart);
     Counts.toStartsInPlace(dealt.upperStart);

@@ -1,6 +1,5 @@
 package org.crosscut.hub.round;
 
-import org.crosscut.protocol.wire.SplitReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +11,7 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Distinct;
 import org.crosscut.hub.round.Tiling.Page;
-import org.crosscut.protocol.wire.SplitPage;
+import org.crosscut.protocol.wire.SplitReader;
 
 /**
  * The near parts that have edges into one rank's rows. None of those edges crosses between ranks:
@@ -33,6 +32,9 @@ final class NearParts {
   /** By page, the furthest reach of it and all before it. */
   private final int[] reachSoFar;
 
+  /** By page, how many of its parts come before the near one. */
+  private final int[] partsBefore;
+
   private final int firstOwn;
   private final int endOwn;
   private final Map<Integer, byte[]> borrowed = new ConcurrentHashMap<>();
@@ -47,6 +49,7 @@ final class NearParts {
         Partition.ofSizes(
             pages.isEmpty() ? new int[1] : pages.stream().mapToInt(Page::rows).toArray());
     this.reach = Collectives.allGather(team, uploaded.reach());
+    this.partsBefore = Collectives.allGather(team, uploaded.partsBeforeNear());
     this.reachSoFar = reach.clone();
     for (int page = 1; page < reach.length; page++) {
       reachSoFar[page] = Math.max(reach[page], reachSoFar[page - 1]);
@@ -100,7 +103,9 @@ final class NearParts {
             .toArray();
     if (lacking.length == 0) return;
     parts.fetch(
-        IntStream.of(lacking).mapToObj(page -> layout.restOf(layout.part(page(page)))).toList(),
+        IntStream.of(lacking)
+            .mapToObj(page -> layout.after(layout.part(page(page)), partsBefore[page]))
+            .toList(),
         (body, i) -> borrowed.put(lacking[i], body));
   }
 

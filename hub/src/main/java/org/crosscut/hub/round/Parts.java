@@ -12,7 +12,7 @@ interface Parts {
   /**
    * Gives {@code reader} each part's body and its place in the list, from several threads. The list
    * has each bank's in the order in which they are due. After the first part of a page, it is given
-   * the second under the same place.
+   * the others in turn, under the same place.
    */
   void fetch(List<Part> parts, ObjIntConsumer<byte[]> reader);
 }

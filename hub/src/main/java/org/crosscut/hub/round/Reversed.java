@@ -5,6 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -13,6 +20,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -29,7 +37,11 @@ import org.crosscut.graph.Graph;
  * <p>A rank's rows are cut into <em>buckets</em>, which are sorted in cache. A <em>batch</em> has
  * the edges that a range of rows has listed, by bucket and then by that row, their <em>source</em>.
  *
+ * <p>Pairs that come early cross with codes of zero. A second series of waves brings their codes,
+ * in the same order, and the batches of the pairs that were added since.
+ *
  * <pre>
+ * Codes   = (firstSource:varint codes:Column)*
  * Message = Batch*
  * Batch   = firstSource:varint starts:Narrow sourceGaps:Column ends:Column
  * end     = entryCode:12 rowInBucket:bucketBits
@@ -72,6 +84,18 @@ final class Reversed {
     }
   }
 
+  private record Codes(int firstSource, Column codes) {
+    byte[] encode() {
+      return codes.count() == 0
+          ? new byte[0]
+          : codes.writeTo(new ByteWriter().writeVarInt(firstSource)).toArray();
+    }
+
+    static Codes read(ByteReader in) {
+      return new Codes(in.readVarInt(), Column.read(in));
+    }
+  }
+
   /**
    * One range's batch for each rank.
    *
@@ -83,7 +107,7 @@ final class Reversed {
 
   /** One thread's copy of some reversed edges. */
   static final class Edges {
-    final Uploaded.Edges listed = new Uploaded.Edges();
+    final Listed.Edges listed = new Listed.Edges();
     int size;
     int[] source = new int[0];
     int[] end = new int[0];
@@ -107,13 +131,14 @@ final class Reversed {
   private final int[] shift;
 
   private final Distinct neighbours;
+  private final Pool<Edges> scratch = new Pool<>(Edges::new);
 
   /** Those for this rank, by source. */
   private final List<Batch> batches = new ArrayList<>();
 
   /** Collective. */
   Reversed(Team team, Tiling tiling, Uploaded uploaded) {
-    Pool<Edges> scratch = new Pool<>(Edges::new);
+
     Partition ids = tiling.vertices();
     this.team = team;
     this.tiling = tiling;
@@ -130,14 +155,99 @@ final class Reversed {
     Arrays.setAll(shift, rank -> (buckets.first(rank) << bucketBits) - ids.first(rank));
     this.neighbours = new Distinct(team.size() == 1 ? 0 : ids.total());
     Waves waves = new Waves(tiling, BUCKETS_A_BATCH << bucketBits, BATCHES_OF_A_STREAM);
-    for (List<Waves.Range> wave : waves.of(team.rank(), tiling.stretches(team.rank(), v -> v))) {
+    List<List<Waves.Range>> own = waves.of(team.rank(), tiling.stretches(team.rank(), v -> v));
+    List<Batch> firstOnes = new ArrayList<>();
+    for (List<Waves.Range> wave : own) {
       wave.forEach(rows -> uploaded.await(rows.from(), rows.to()));
-      List<Dealt> dealt =
-          Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(uploaded, wave.get(i), edges)));
-      Parallel.forRange(ids.total(), IDS_A_TASK, (from, to) -> meetEnds(dealt, from, to));
-      exchange(dealt.stream().map(Dealt::byRank).toList(), scratch);
+      firstOnes.addAll(reverse(uploaded.first(), wave));
     }
+    Map<Integer, Batch> bySource = new ConcurrentSkipListMap<>();
+    firstOnes.forEach(batch -> bySource.put(batch.firstSource, batch));
+    firstOnes.clear();
+    Predicate<Waves.Range> cameEarly =
+        rows -> uploaded.first().hasLateCodes(rows.from(), rows.to());
+    List<Batch> added = new ArrayList<>();
+    if (Collectives.sum(team, own.stream().flatMap(List::stream).filter(cameEarly).count()) > 0) {
+      for (List<Waves.Range> wave : own) {
+        wave.forEach(rows -> uploaded.awaitFar(rows.from(), rows.to()));
+        List<Waves.Range> early = wave.stream().filter(cameEarly).toList();
+        weigh(uploaded.first(), early, bySource);
+        added.addAll(reverse(uploaded.added(), early));
+      }
+    }
+    batches.addAll(bySource.values());
+    batches.addAll(added);
     batches.sort(Comparator.comparingInt(Batch::firstSource));
+  }
+
+  /** One wave. Returns the batches for this rank that have any edge. */
+  private List<Batch> reverse(Listed listed, List<Waves.Range> wave) {
+    List<Dealt> dealt =
+        Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(listed, wave.get(i), edges)));
+    Parallel.forRange(
+        tiling.vertices().total(), IDS_A_TASK, (from, to) -> meetEnds(dealt, from, to));
+    List<Batch> heard =
+        exchange(dealt.stream().map(Dealt::byRank).toList(), Batch::encode, Batch::read);
+    Parallel.forEach(heard.size(), i -> scratch.use(edges -> meet(heard.get(i), edges)));
+    return Stream.concat(heard.stream(), dealt.stream().map(all -> all.byRank.get(team.rank())))
+        .filter(batch -> batch.size() > 0)
+        .toList();
+  }
+
+  /** One wave of codes, for the batches that have come before. */
+  private void weigh(Listed listed, List<Waves.Range> wave, Map<Integer, Batch> bySource) {
+    List<List<Codes>> dealt =
+        Parallel.map(
+            wave.size(), i -> scratch.lend(edges -> dealCodes(listed, wave.get(i), edges)));
+    List<Codes> all = exchange(dealt, Codes::encode, Codes::read);
+    dealt.stream()
+        .map(byRank -> byRank.get(team.rank()))
+        .filter(some -> some.codes.count() > 0)
+        .forEach(all::add);
+    Parallel.forEach(
+        all.size(),
+        i -> {
+          Codes some = all.get(i);
+          Batch batch = Objects.requireNonNull(bySource.get(some.firstSource));
+          bySource.put(some.firstSource, scratch.lend(edges -> weighed(batch, some.codes, edges)));
+        });
+  }
+
+  private List<Codes> dealCodes(Listed from, Waves.Range rows, Edges dealt) {
+    Listed.Edges listed = dealt.listed;
+    listed.size = 0;
+    from.read(rows.from(), rows.to(), true, listed);
+    dealt.makeRoom(listed.size);
+    int[] starts = countInPlace(listed.target, listed.size);
+    Counts.toStartsInPlace(starts);
+    int[] next = starts.clone();
+    int[] target = listed.target;
+    int[] code = listed.code;
+    int[] into = dealt.end;
+    Hoist.arrays(next, target, code, into);
+    for (int e = 0, size = listed.size, bits = bucketBits; e < size; e++) {
+      into[next[target[e] >>> bits]++] = code[e];
+    }
+    int firstSource = tiling.vertices().first(team.rank()) + rows.from();
+    return IntStream.range(0, team.size())
+        .mapToObj(rank ->
+            listed.coder.write(into, starts[buckets.first(rank)], starts[buckets.first(rank + 1)]))
+        .map(codes -> new Codes(firstSource, codes))
+        .toList();
+  }
+
+  private Batch weighed(Batch batch, Column codes, Edges copy) {
+    copy.makeRoom(batch.size());
+    int[] end = copy.end;
+    int[] code = copy.source;
+    copy.listed.coder.read(batch.ends, 0, copy.size, end, 0);
+    copy.listed.coder.read(codes, 0, copy.size, code, 0);
+    Hoist.arrays(end, code);
+    for (int e = 0, size = copy.size, bits = bucketBits; e < size; e++) {
+      end[e] |= code[e] << bits;
+    }
+    return new Batch(
+        batch.firstSource, batch.starts, batch.gaps, copy.listed.coder.write(end, 0, copy.size));
   }
 
   int bucketBits() {
@@ -153,12 +263,13 @@ final class Reversed {
     return batches.stream().mapToLong(Batch::size).sum();
   }
 
-  private Dealt deal(Uploaded uploaded, Waves.Range rows, Edges dealt) {
-    Uploaded.Edges listed = dealt.listed;
-    uploaded.read(rows.from(), rows.to(), listed);
+  private Dealt deal(Listed from, Waves.Range rows, Edges dealt) {
+    Listed.Edges listed = dealt.listed;
+    listed.size = 0;
+    from.read(rows.from(), rows.to(), false, listed);
     dealt.makeRoom(listed.size);
     markPaid(listed);
-    
+
     int[] starts = countInPlace(listed.target, listed.size);
     Counts.toStartsInPlace(starts);
     int firstSource = tiling.vertices().first(team.rank()) + rows.from();
@@ -183,7 +294,7 @@ final class Reversed {
     return new Dealt(byRank, starts, rowInBucket);
   }
 
-  private void markPaid(Uploaded.Edges edges) {
+  private void markPaid(Listed.Edges edges) {
     int[] source = edges.source;
     int[] target = edges.target;
     int[] code = edges.code;
@@ -231,7 +342,7 @@ final class Reversed {
     return counts;
   }
 
-  private void scatter(Uploaded.Edges listed, int[] next, int firstSource, Edges into) {
+  private void scatter(Listed.Edges listed, int[] next, int firstSource, Edges into) {
     int[] source = listed.source;
     int[] target = listed.target;
     int[] code = listed.code;
@@ -249,8 +360,9 @@ final class Reversed {
     }
   }
 
-  private void exchange(List<List<Batch>> made, Pool<Edges> scratch) {
-    made.forEach(byRank -> batches.add(byRank.get(team.rank())));
+  /** Each list has an item for each rank. Returns what the other ranks had for this one. */
+  private <T> List<T> exchange(
+      List<List<T>> made, Function<T, byte[]> encode, Function<ByteReader, T> read) {
     List<byte[]> messages =
         Parallel.map(
             team.size(),
@@ -258,28 +370,27 @@ final class Reversed {
                 rank == team.rank()
                     ? new byte[0]
                     : Packed.join(
-                        made.stream().map(all -> all.get(rank).encode()).toArray(byte[][]::new)));
-    int first = batches.size();
+                        made.stream()
+                            .map(all -> encode.apply(all.get(rank)))
+                            .toArray(byte[][]::new)));
+    List<T> heard = new ArrayList<>();
     for (byte[] message : team.exchange(messages.toArray(byte[][]::new))) {
-      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
-        batches.add(Batch.read(in));
-      }
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) heard.add(read.apply(in));
     }
-    Parallel.forEach(
-        batches.size() - first, i -> scratch.use(edges -> meet(batches.get(first + i), edges)));
+    return heard;
   }
 
   /** Counts a batch's sources among the neighbours. */
-  private void meet(Batch batch, Edges scratch) {
-    scratch.makeRoom(batch.size());
-    scratch.listed.coder.read(batch.gaps, 0, batch.size(), scratch.source, 0);
+  private void meet(Batch batch, Edges copy) {
+    copy.makeRoom(batch.size());
+    copy.listed.coder.read(batch.gaps, 0, batch.size(), copy.source, 0);
     for (int bucket = 0; bucket + 1 < batch.starts.length; bucket++) {
-      batch.addUp(scratch.source, batch.starts[bucket], batch.starts[bucket + 1]);
+      batch.addUp(copy.source, batch.starts[bucket], batch.starts[bucket + 1]);
     }
-    neighbours.addClose(scratch.source, batch.size());
+    neighbours.addClose(copy.source, batch.size());
   }
 
-  /** Reads the edges into one of this rank's buckets, by source. */
+  /** Reads the edges into one of this rank's buckets, about by source. */
   void read(int bucket, Edges into) {
     int size = 0;
     for (Batch batch : batches) {
@@ -290,6 +401,7 @@ final class Reversed {
     for (Batch batch : batches) {
       int from = batch.starts[bucket];
       int to = batch.starts[bucket + 1];
+      if (from == to) continue;
       into.listed.coder.read(batch.gaps, from, to, into.source, at);
       into.listed.coder.read(batch.ends, from, to, into.end, at);
       batch.addUp(into.source, at, at + to - from);

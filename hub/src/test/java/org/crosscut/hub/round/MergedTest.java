@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -38,6 +40,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Roster;
@@ -67,6 +70,11 @@ class MergedTest {
 
   /** By bank, the blocks that its pages are split by. One without any sends them whole. */
   private Map<Integer, int[]> split = Map.of();
+
+  /** Of the far pairs on split pages, those that have early parts. If negative, none has. */
+  private double earlyShare = -1;
+
+  private boolean isLayered;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private EdgeList all = new EdgeList();
@@ -98,8 +106,15 @@ class MergedTest {
 
   /** The first bank's blocks cross pages and ranks, and the last bank is of an earlier release. */
   @ParameterizedTest
-  @CsvSource({"1, 0, 5", "2, 0, 40000", "3, 0.3, 65540", "7, 0.01, 32768", "17, 0, 20"})
-  void andOfSplitPagesBesideWholeOnes(int ranks, double patched, int secondBlock) {
+  @CsvSource({
+    "1, 0, 5, 0.9",
+    "2, 0, 40000, -1",
+    "3, 0.3, 65540, 0.5",
+    "7, 0.01, 32768, 1",
+    "17, 0, 20, 0"
+  })
+  void andOfSplitPagesBesideWholeOnes(int ranks, double patched, int secondBlock, double early) {
+    earlyShare = early;
     split = Map.of(0, new int[] {0, secondBlock, ROWS[0]}, 2, new int[] {0, 1, 1, 30, ROWS[2]});
     uploads = uploads(patched);
     assertMerged(ranks);
@@ -124,6 +139,14 @@ class MergedTest {
         assertThrows(Aborted.class, writing::await);
       }
     }
+  }
+
+  /** Banks of release 0.6 send their inner pairs first. */
+  @Test
+  void andOfPagesInTwoLayers() {
+    isLayered = true;
+    uploads = uploads(0);
+    assertMerged(2);
   }
 
   private void assertMerged(int ranks) {
@@ -420,16 +443,52 @@ class MergedTest {
             .mapToObj(page -> page(bank, page * EdgePage.ROWS, ghostStarts))
             .map(asSent)
             .toList();
+    if (isLayered) {
+      BiFunction<EdgePage, Boolean, byte[]> pairs =
+          (page, isInner) ->
+              someOf(page, far -> (far < ROWS[bank]) == isInner)
+                  .encodePairs(roster.blockStarts(), ghostStarts[BANKS]);
+      return Stream.concat(
+              pages.stream().map(page -> pairs.apply(page, true)),
+              pages.stream()
+                  .map(page ->
+                      EdgeLayers.encodeRest(
+                          pairs.apply(page, false), EdgeLayers.encodeWeights(page, ROWS[bank]))))
+          .toList();
+    }
     int[] blocks = split.get(bank);
     if (blocks == null) {
       return pages.stream()
           .map(page -> page.encode(roster.blockStarts(), ghostStarts[BANKS]))
           .toList();
     }
-    List<SplitPage> parts =
-        pages.stream().map(page -> SplitPage.of(page, blocks, ghostStarts[BANKS])).toList();
-    return Stream.concat(parts.stream().map(SplitPage::far), parts.stream().map(SplitPage::near))
+    int targets = ghostStarts[BANKS];
+    List<byte[]> early = new ArrayList<>();
+    List<SplitPage> parts = new ArrayList<>();
+    for (EdgePage page : pages) {
+      if (earlyShare < 0) {
+        parts.add(SplitPage.of(page, blocks, targets));
+      } else {
+        early.add(
+            SplitPage.early(someOf(page, _ -> random.nextDouble() < earlyShare), blocks, targets));
+        parts.add(SplitPage.after(early.getLast(), page, blocks, targets));
+      }
+    }
+    return Stream.of(
+            early.stream(), parts.stream().map(SplitPage::far), parts.stream().map(SplitPage::near))
+        .flatMap(layer -> layer)
         .toList();
+  }
+
+  private static EdgePage someOf(EdgePage page, IntPredicate isTaken) {
+    int[] start = new int[page.rows() + 1];
+    IntArrayList target = new IntArrayList();
+    for (int row = 0; row < page.rows(); start[++row] = target.size()) {
+      for (int e = page.start()[row]; e < page.start()[row + 1]; e++) {
+        if (isTaken.test(page.target()[e])) target.add(page.target()[e]);
+      }
+    }
+    return new EdgePage(page.firstRow(), start, target.toIntArray(), page.step());
   }
 
   /** Far shorter pages than a bank's, of which the last may be empty. */

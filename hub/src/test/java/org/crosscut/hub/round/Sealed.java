@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -20,8 +21,14 @@ record Sealed(byte[] index, List<byte[]> parts) {
     List<byte[]> bodies = Stream.of(roster, pages, patch).flatMap(List::stream).toList();
     byte[] entries = Packed.join(bodies.stream().map(Upload::entry).toArray(byte[][]::new));
     long cut = header.peers().get(bank).cut();
-    boolean isSplit = !pages.isEmpty() && SplitPage.isFar(pages.getFirst());
-    UploadTerms.Pages form = isSplit ? UploadTerms.Pages.SPLIT : UploadTerms.Pages.WHOLE;
+    UploadTerms.Pages form =
+        pages.size() == EdgePage.count(header.vertices())
+            ? UploadTerms.Pages.WHOLE
+            : SplitPage.isEarly(pages.getFirst())
+                ? UploadTerms.Pages.SPLIT_EARLY
+                : SplitPage.isFar(pages.getFirst())
+                    ? UploadTerms.Pages.SPLIT
+                    : UploadTerms.Pages.LAYERED;
     return new Sealed(
         Upload.index(1, bank, header, entries, new UploadTerms(form, patch.size())),
         IntStream.range(0, bodies.size())

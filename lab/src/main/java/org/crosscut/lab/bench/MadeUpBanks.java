@@ -1,5 +1,6 @@
 package org.crosscut.lab.bench;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ final class MadeUpBanks implements Courier {
   /** One account in so many was not in the last clustering. */
   private static final int NEW_ACCOUNTS = 64;
 
+  /** One row in so many has its pairs added after the draw. */
+  private static final int ADDED_ROWS = 50;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final MadeUpSample sample;
@@ -59,7 +63,7 @@ final class MadeUpBanks implements Courier {
     this.k = k;
     this.blockStarts = sample.blockStarts();
     this.rosterPages = RosterPage.count(sample.rows());
-    this.entries = new byte[MadeUpSample.BANKS][rosterPages + 2 * EdgePage.count(sample.rows())][];
+    this.entries = new byte[MadeUpSample.BANKS][rosterPages + 3 * EdgePage.count(sample.rows())][];
     this.unsent = new CountDownLatch(entries.length * entries[0].length);
   }
 
@@ -135,15 +139,26 @@ final class MadeUpBanks implements Courier {
     return Upload.part(ROUND, bank, 1, number, body);
   }
 
-  /** All far parts come first. */
+  /** All early parts come first, then the far ones and then the near. */
   private byte[] layer(int bank, int number) {
     int pages = EdgePage.count(sample.rows());
     EdgePage page = sample.page(bank, number % pages);
     int targets = sample.header(bank, Map.of()).ghostStarts()[MadeUpSample.BANKS];
-    SplitPage split = SplitPage.of(page, blockStarts, targets);
-    if (number >= pages) return split.near();
+    if (number >= 2 * pages) return SplitPage.of(page, blockStarts, targets).near();
+    byte[] early = SplitPage.early(drawn(page), blockStarts, targets);
+    if (number < pages) return early;
     edges.add(page.target().length);
-    return split.far();
+    return SplitPage.after(early, page, blockStarts, targets).far();
+  }
+
+  private static EdgePage drawn(EdgePage page) {
+    int[] start = new int[page.rows() + 1];
+    IntArrayList target = new IntArrayList(page.target().length);
+    for (int i = 0; i < page.rows(); start[++i] = target.size()) {
+      int count = i % ADDED_ROWS == 0 ? 0 : page.start()[i + 1] - page.start()[i];
+      target.addElements(target.size(), page.target(), page.start()[i], count);
+    }
+    return new EdgePage(page.firstRow(), start, target.toIntArray(), page.step());
   }
 
   private byte[] index(int bank) {
@@ -154,7 +169,7 @@ final class MadeUpBanks implements Courier {
       throw new Aborted("interrupted", e);
     }
     UploadHeader header = sample.header(bank, Map.of(UploadHeader.MEASURED, 0.0));
-    UploadTerms terms = new UploadTerms(UploadTerms.Pages.SPLIT, 0);
+    UploadTerms terms = new UploadTerms(UploadTerms.Pages.SPLIT_EARLY, 0);
     return Upload.index(ROUND, bank, header, Packed.join(entries[bank]), terms);
   }
 

@@ -45,7 +45,7 @@ class EarlyUploadTest extends Rounds {
    * At the small epsilon, rounding equal amounts leaves so little room that the first sample fails.
    */
   @ParameterizedTest
-  @CsvSource({"0.5, 3", "0.2, 4", "0.13, 5"})
+  @CsvSource({"0.5, 3", "0.2, 5", "0.13, 6"})
   void theHubEndsWithTheSampleThatPassed(double epsilon, int messages) throws IOException {
     Dataset data =
         new Payments(20_000, 900_000, K, 1).banks(1).amounts(_ -> Amounts.MEDIAN).build();
@@ -82,7 +82,7 @@ class EarlyUploadTest extends Rounds {
       assertFalse(Arrays.equals(unmended, measuredFirst));
       Upload passed = indexes(links).getLast();
       if (passed.terms().patches() > 0) {
-        assertEquals(UploadTerms.Pages.LAYERED, passed.terms().pages());
+        assertEquals(UploadTerms.Pages.SPLIT_EARLY, passed.terms().pages());
         assertEquals(
             passed.parts() + 1, links.messages().stream().filter(Rounds::isUpload).count());
         Switchboard older = new Switchboard();

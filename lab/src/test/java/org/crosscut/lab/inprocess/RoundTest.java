@@ -86,8 +86,17 @@ class RoundTest extends Rounds {
     List<String> topics =
         links.messages().stream().filter(Rounds::isUpload).map(Message::topic).toList();
     assertEquals("upload", topics.getLast());
+    // The roster, and two parts for each of three pages.
     assertEquals(
-        List.of("upload", "upload/0", "upload/1", "upload/2", "upload/3"),
+        List.of(
+            "upload",
+            "upload/0",
+            "upload/1",
+            "upload/2",
+            "upload/3",
+            "upload/4",
+            "upload/5",
+            "upload/6"),
         topics.stream().sorted().toList());
   }
 

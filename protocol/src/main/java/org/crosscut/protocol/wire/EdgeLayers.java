@@ -56,15 +56,15 @@ public record EdgeLayers(int index, int rows, int targets) {
         REST, 1, new ByteWriter().writeVarInt(addedPairs.length).toArray(), addedPairs, weights);
   }
 
-  /** Whether these bytes claim to be the first of a page's two parts. */
-  public static boolean isFirstOfTwo(byte[] part) {
-    return EdgePage.hasOnlyPairs(part) || SplitPage.isFar(part);
+  /** Whether these bytes claim to be a part of a page that another follows. */
+  public static boolean hasNext(byte[] part) {
+    return EdgePage.hasOnlyPairs(part) || SplitPage.isEarly(part) || SplitPage.isFar(part);
   }
 
   /** {@code blockStarts} is told what {@link EdgePage#decode} tells it. */
   public EdgePage decode(List<byte[]> layers, IntConsumer blockStarts) {
-    if (SplitPage.isFar(layers.getFirst())) {
-      return new SplitPage(layers.getFirst(), layers.getLast()).whole(this, blockStarts);
+    if (layers.size() > 1 && SplitPage.isFar(layers.get(layers.size() - 2))) {
+      return SplitPage.whole(layers, this, blockStarts);
     }
     if (EdgePage.hasOnlyPairs(layers.getFirst())) {
       return decodeRest(decodePairs(layers.getFirst()), layers.getLast(), blockStarts);

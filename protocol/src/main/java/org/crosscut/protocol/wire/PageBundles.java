@@ -1,14 +1,14 @@
 package org.crosscut.protocol.wire;
 
-import org.crosscut.base.Parallel;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.protocol.Courier;
@@ -54,14 +54,18 @@ public record PageBundles(Courier courier, String topic) {
     send(places, bodies::get);
   }
 
-  /** The same, where several threads make the bodies, and each bundle leaves once it has its own. */
+  /**
+   * The same, where several threads make the bodies, and each bundle leaves once it has its own.
+   */
   public void send(List<Place> places, IntFunction<byte[]> bodies) {
-    int[] starts = IntStream.rangeClosed(0, places.size()).filter(i -> isBorder(places, i)).toArray();
+    int[] starts =
+        IntStream.rangeClosed(0, places.size()).filter(i -> isBorder(places, i)).toArray();
     Parallel.forEach(
         starts.length - 1,
         bundle -> {
           int from = starts[bundle];
-          byte[] coded = encode(Parallel.map(starts[bundle + 1] - from, i -> bodies.apply(from + i)));
+          byte[] coded =
+              encode(Parallel.map(starts[bundle + 1] - from, i -> bodies.apply(from + i)));
           courier.send(places.get(from).site, Topics.piece(topic, places.get(from).page), coded);
         });
   }

@@ -24,6 +24,7 @@ public final class SplitReader {
   private int[] source = new int[0];
   private int[] target = new int[0];
   private int[] step = new int[0];
+  private int[] earlySteps = new int[0];
   private int[] targetByRow = new int[0];
   private int[] stepByRow = new int[0];
 
@@ -31,42 +32,46 @@ public final class SplitReader {
   private int next;
   private long cellsBefore;
 
+  /** Its edges have no steps. */
+  public void readEarly(byte[] part, EdgeLayers of) {
+    ByteReader in = begin(SplitPage.EARLY, part, of);
+    readFarRuns(in, of, false);
+    in.expectEnd();
+  }
+
   public void readFar(byte[] part, EdgeLayers of) {
-    size = 0;
-    addFar(part, of);
+    ByteReader in = begin(SplitPage.FAR, part, of);
+    readFarRuns(in, of, true);
+    long usual = in.readSignedVarLong();
+    earlySteps = new int[column.read(in, (long) rows() * of.targets())];
+    toSteps(usual, earlySteps, 0, earlySteps.length);
+    in.expectEnd();
   }
 
   public void readNear(byte[] part, EdgeLayers of) {
-    size = 0;
     ByteReader in = begin(SplitPage.NEAR, part, of);
     int count = readCells(in, (long) rows() * (reach - firstRow));
     for (int block = 0; block + 1 < runs.length; block++) {
       takeTriangle(runs[block], runs[block + 1], endOf(block));
     }
-    readSteps(in, count);
+    endRun(in, count, true);
     in.expectEnd();
   }
 
-  void readAll(SplitPage page, EdgeLayers of) {
-    readNear(page.near(), of);
-    addFar(page.far(), of);
-  }
-
-  private void addFar(byte[] part, EdgeLayers of) {
-    ByteReader in = begin(SplitPage.FAR, part, of);
+  private void readFarRuns(ByteReader in, EdgeLayers of, boolean hasSteps) {
     int count = readCells(in, (long) rows() * of.rows());
     for (int block = 0; block + 1 < runs.length; block++) {
       takeRectangle(runs[block], runs[block + 1], endOf(block), of.rows());
     }
-    readSteps(in, count);
+    endRun(in, count, hasSteps);
     count = readCells(in, (long) rows() * of.targets());
     takeRectangle(0, rows(), of.rows(), of.targets());
-    readSteps(in, count);
-    in.expectEnd();
+    endRun(in, count, hasSteps);
   }
 
   private ByteReader begin(String name, byte[] part, EdgeLayers of) {
     ByteReader in = Envelope.read(name, 1, part);
+    size = 0;
     firstRow = of.index() << EdgePage.ROW_BITS;
     int rows = Math.min(EdgePage.ROWS, of.rows() - firstRow);
     runs = new int[column.read(in, rows) + 1];
@@ -157,24 +162,33 @@ public final class SplitReader {
     return side * (side + 1) >> 1;
   }
 
-  /** Ends a run. */
-  private void readSteps(ByteReader in, int count) {
+  private void endRun(ByteReader in, int count, boolean hasSteps) {
     if (next < count) throw new FormatException("an edge lies beyond its page");
-    long usual = in.readSignedVarLong();
-    if (column.read(in, count) != count) {
-      throw new FormatException("expected a weight for each of " + count + " edges");
+    if (hasSteps) {
+      long usual = in.readSignedVarLong();
+      requireSteps(count, column.read(in, count));
+      toSteps(usual, step, size, count);
     }
+    size += count;
+  }
+
+  /** Throws {@link FormatException} unless there is one for each edge. */
+  public static void requireSteps(int edges, int steps) {
+    if (steps != edges) {
+      throw new FormatException("expected weights for %d edges, found %d".formatted(edges, steps));
+    }
+  }
+
+  private void toSteps(long usual, int[] steps, int at, int count) {
     long[] zigzag = column.values;
-    int[] steps = step;
     Hoist.arrays(zigzag, steps);
     long outside = 0;
-    for (int e = 0, at = size; e < count; e++) {
+    for (int e = 0; e < count; e++) {
       long value = usual + (zigzag[e] >>> 1 ^ -(zigzag[e] & 1));
       steps[at + e] = (int) value;
       outside |= StepCoder.outsideScale(value);
     }
     if (outside < 0) throw new FormatException("an edge has a step that no weight has");
-    size += count;
   }
 
   /** The same edges, of which the next call overwrites all but the starts. */
@@ -214,6 +228,11 @@ public final class SplitReader {
 
   public int[] step() {
     return step;
+  }
+
+  /** Those that the last far part had for its page's early pairs, {@link #byRow}. */
+  public int[] earlySteps() {
+    return earlySteps;
   }
 
   /** The page's {@link LabelRuns#starts}, which are not overwritten. */

@@ -144,6 +144,15 @@ public final class Upload {
     return partTopic(2 * parts + number);
   }
 
+  /** That of any part after the roster, in an upload of so many. */
+  public static String pageTopic(UploadTerms.Pages pages, int number, int parts) {
+    return switch (pages) {
+      case RESENT -> resentTopic(number, parts);
+      case RESENT_AFTER_EARLY -> resentTopic(parts + number, parts);
+      default -> partTopic(number);
+    };
+  }
+
   /** Reads an index, which must be this bank's for this round. */
   public static Upload open(byte[] index, long round, int bank) {
     int version = Math.clamp(Envelope.version(index), 1, VERSION);
@@ -163,9 +172,7 @@ public final class Upload {
 
   /** Where the part that this index names was sent. */
   public String topic(int number) {
-    return terms.pages() == UploadTerms.Pages.RESENT && number >= rosterPages()
-        ? resentTopic(number, parts())
-        : partTopic(number);
+    return number < rosterPages() ? partTopic(number) : pageTopic(terms.pages(), number, parts());
   }
 
   /** The bytes that it was read from. */
@@ -200,9 +207,7 @@ public final class Upload {
   }
 
   public int partsAPage() {
-    return terms.pages() == UploadTerms.Pages.LAYERED || terms.pages() == UploadTerms.Pages.SPLIT
-        ? 2
-        : 1;
+    return terms.pages().parts();
   }
 
   public long bytes() {

@@ -29,13 +29,28 @@ public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional, 
 
   /** How the pages were sent. */
   public enum Pages {
-    WHOLE,
+    WHOLE(1),
     /** Each in two {@link EdgeLayers}. The parts are all first ones, and then all second ones. */
-    LAYERED,
+    LAYERED(2),
     /** Whole, on {@linkplain Upload#resentTopic other topics}, after those of a rejected sample. */
-    RESENT,
+    RESENT(1),
     /** Each as a {@link SplitPage}. The parts are all far ones, and then all near ones. */
-    SPLIT
+    SPLIT(2),
+    /** The same, after an early part for each. */
+    SPLIT_EARLY(3),
+    /** As {@link #RESENT}, where the rejected sample had three parts a page. */
+    RESENT_AFTER_EARLY(1);
+
+    private final int parts;
+
+    Pages(int parts) {
+      this.parts = parts;
+    }
+
+    /** Of each page. */
+    public int parts() {
+      return parts;
+    }
   }
 
   /** The new weight of an edge between a row and a later one, as a step of {@link WeightCode}. */

@@ -126,10 +126,22 @@ class FormatsTest {
       EdgePage page =
           isLarge ? sparsePage(random, first, rows, targets) : page(random, first, rows, targets);
       int[] blockStarts = {0, 0, random.nextInt(first, Math.min(rows, first + 50_000)), rows};
-      SplitPage split = SplitPage.of(page, blockStarts, targets);
+      int[] some = subset(random, 0, page.target().length);
+      EdgePage pairs = isLarge ? page : pairs(page, e -> Arrays.binarySearch(some, e) >= 0);
+      byte[] early =
+          SplitPage.early(
+              new EdgePage(first, pairs.start(), pairs.target(), page.step()),
+              blockStarts,
+              targets);
+      boolean hasEarly = random.nextBoolean();
+      SplitPage split =
+          hasEarly
+              ? SplitPage.after(early, page, blockStarts, targets)
+              : SplitPage.of(page, blockStarts, targets);
+      List<byte[]> parts = List.of(early, split.far(), split.near()).subList(hasEarly ? 0 : 1, 3);
       EdgeLayers layers = new EdgeLayers(index, rows, targets);
       IntStream.Builder seen = IntStream.builder();
-      EdgePage read = layers.decode(List.of(split.far(), split.near()), seen);
+      EdgePage read = layers.decode(parts, seen);
       assertArrayEquals(
           LabelRuns.starts(blockStarts, first, first + page.rows()),
           LabelRuns.starts(seen.build().toArray(), first, first + page.rows()));
@@ -137,6 +149,7 @@ class FormatsTest {
       assertArrayEquals(page.target(), read.target());
       assertArrayEquals(page.step(), read.step());
       SplitReader reader = new SplitReader();
+      assertTruncationRefused(early, bytes -> reader.readEarly(bytes, layers));
       assertTruncationRefused(split.far(), bytes -> reader.readFar(bytes, layers));
       assertTruncationRefused(split.near(), bytes -> reader.readNear(bytes, layers));
     });
@@ -156,8 +169,7 @@ class FormatsTest {
         return;
       }
       for (int e = 0; e < reader.size(); e++) {
-        assertTrue(
-            reader.source()[e] < reader.target()[e] && reader.target()[e] < 50);
+        assertTrue(reader.source()[e] < reader.target()[e] && reader.target()[e] < 50);
       }
     });
   }

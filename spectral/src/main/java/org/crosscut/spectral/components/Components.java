@@ -45,10 +45,13 @@ public record Components(int[] root, int[] outside, int giant) {
   private static Components find(Graph graph, Runnable meanwhile) {
     // Zeroing it takes one thread as long as the flood takes all.
     int[][] made = new int[1][];
-    long[] dry = Giant.others(graph, () -> {
-      meanwhile.run();
-      made[0] = new int[graph.slots()];
-    });
+    long[] dry =
+        Giant.others(
+            graph,
+            () -> {
+              meanwhile.run();
+              made[0] = new int[graph.slots()];
+            });
     int[] root = made[0];
     int[] outside = withinRank(graph, dry, root);
     if (graph.team().size() > 1) {

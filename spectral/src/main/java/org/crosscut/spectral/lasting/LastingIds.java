@@ -52,7 +52,8 @@ public final class LastingIds {
    */
   public static boolean isQuiet(Graph graph, Solution fresh, int[] earlier, int k) {
     Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
-    int[] id = graph.team().rank() == 0 ? Matching.ids(overlaps, k, k + fresh.islands()) : new int[0];
+    int[] id =
+        graph.team().rank() == 0 ? Matching.ids(overlaps, k, k + fresh.islands()) : new int[0];
     long[] movedAndAll = new long[2];
     for (int cell = 0; cell < overlaps.size(); cell++) {
       int before = overlaps.before()[cell];

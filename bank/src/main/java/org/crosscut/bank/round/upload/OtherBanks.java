@@ -2,11 +2,12 @@ package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 
 /** The sparsifier's two exchanges with the other banks. */
-record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements Peers {
+record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles) implements Peers {
   @Override
   public int rows() {
     return post.map().slots();
@@ -29,7 +30,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements P
           return new GhostClasses(post.cut(), codes).encode();
         });
     // The link to the hub is idle until the sample is ready.
-    Uploading.sendRoster(post);
+    Uploading.sendRoster(post, tiles);
     byte[][] byPeer = new byte[banks][];
     Arrays.setAll(byPeer, peer -> new byte[paid(peer).length]);
     post.receive(

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -45,18 +44,13 @@ final class Pages {
 
   /** One page's edges so far. */
   private static final class Draft {
-    /** By layer. */
-    final List<List<Counts.Range>> keys;
+    final List<Counts.Range> keys = new ArrayList<>();
 
     int tilesLeft;
     int rank;
-
-    Draft(int layers) {
-      keys = Stream.<List<Counts.Range>>generate(ArrayList::new).limit(layers).toList();
-    }
   }
 
-  private final List<List<Source>> layers;
+  private final List<Source> sources;
   private final Seats seats;
   private final Team team;
   private final Tiles tiles;
@@ -67,12 +61,12 @@ final class Pages {
   private final Draft[] drafts;
 
   /**
-   * @param layers each makes a page of its own from its sources, which have no pair twice
+   * @param sources on the same tiles, with no pair twice
    */
-  Pages(List<List<Source>> layers, Seats seats) {
-    this.layers = layers;
+  Pages(List<Source> sources, Seats seats) {
+    this.sources = sources;
     this.seats = seats;
-    this.tiles = layers.getFirst().getFirst().file.tiles();
+    this.tiles = sources.getFirst().file.tiles();
     this.team = tiles.team();
     this.firstRow =
         IntStream.rangeClosed(0, tiles.count())
@@ -81,7 +75,7 @@ final class Pages {
             .map(seats.rowsBefore)
             .toArray();
     this.drafts = new Draft[EdgePage.count(seats.rows)];
-    Arrays.setAll(drafts, _ -> new Draft(layers.size()));
+    Arrays.setAll(drafts, _ -> new Draft());
     for (int tile = firstRow.length - 2; tile >= 0; tile--) {
       for (int page : pagesOf(tile).toArray()) drafts[page].rank = tiles.rankOf(tile);
     }
@@ -98,10 +92,10 @@ final class Pages {
   }
 
   /**
-   * What several threads make of this range's pages, about in their order. The body is given each
-   * layer's. Collective, and for one call only.
+   * What several threads make of this range's pages, about in their order. Collective, and for one
+   * call only.
    */
-  <T> List<T> map(Function<List<EdgePage>, T> body) {
+  <T> List<T> map(Function<EdgePage, T> body) {
     int[] mine = IntStream.range(0, firstRow.length - 1).filter(tiles::isMine).toArray();
     if (team.size() > 1) dealBorders(mine);
     for (int tile : mine) pagesOf(tile).forEach(page -> drafts[page].tilesLeft++);
@@ -115,26 +109,21 @@ final class Pages {
     return made;
   }
 
-  private <T> List<T> make(int[] pages, Function<List<EdgePage>, T> body) {
-    return Parallel.map(
-        pages.length,
-        i ->
-            body.apply(drafts[pages[i]].keys.stream().map(its -> collect(pages[i], its)).toList()));
+  private <T> List<T> make(int[] pages, Function<EdgePage, T> body) {
+    return Parallel.map(pages.length, i -> body.apply(collect(pages[i], drafts[pages[i]].keys)));
   }
 
   /** Adds a tile's edges to this range's pages, and returns those that are then whole. */
   private int[] file(int tile) {
     if (pagesOf(tile).noneMatch(this::isMine)) return new int[0];
-    List<LongArrayList[]> byLayer = layers.stream().map(sources -> keys(tile, sources)).toList();
+    LongArrayList[] byPage = keys(tile);
     int first = firstRow[tile] / EdgePage.ROWS;
     IntPredicate endsPage =
         page -> {
           Draft draft = drafts[page];
           synchronized (draft) {
-            for (int layer = 0; layer < byLayer.size(); layer++) {
-              LongArrayList keys = byLayer.get(layer)[page - first];
-              draft.keys.get(layer).add(new Counts.Range(keys.elements(), 0, keys.size()));
-            }
+            LongArrayList keys = byPage[page - first];
+            draft.keys.add(new Counts.Range(keys.elements(), 0, keys.size()));
             return --draft.tilesLeft == 0;
           }
         };
@@ -142,7 +131,7 @@ final class Pages {
   }
 
   /** By page, from the tile's first. */
-  private LongArrayList[] keys(int index, List<Source> sources) {
+  private LongArrayList[] keys(int index) {
     LongArrayList[] byPage = new LongArrayList[(int) pagesOf(index).count()];
     int entries =
         sources.stream().mapToInt(its -> its.file.read(index, t -> t.entries(its.kinds))).sum();
@@ -178,7 +167,7 @@ final class Pages {
     }
   }
 
-  /** Edges on another range's page travel as that page, their layer, their number and keys. */
+  /** Edges on another range's page travel as that page, their number and keys. */
   private void dealBorders(int[] mine) {
     LongArrayList[] toEachRank = new LongArrayList[team.size()];
     Arrays.setAll(toEachRank, _ -> new LongArrayList());
@@ -186,21 +175,17 @@ final class Pages {
       int page = pagesOf(tile).findFirst().orElse(-1);
       if (page < 0 || isMine(page)) continue;
       LongArrayList message = toEachRank[drafts[page].rank];
-      for (int layer = 0; layer < layers.size(); layer++) {
-        LongArrayList keys = keys(tile, layers.get(layer))[0];
-        message.add(page);
-        message.add(layer);
-        message.add(keys.size());
-        message.addAll(keys);
-      }
+      LongArrayList keys = keys(tile)[0];
+      message.add(page);
+      message.add(keys.size());
+      message.addAll(keys);
     }
     long[][] messages =
         Arrays.stream(toEachRank).map(LongArrayList::toLongArray).toArray(long[][]::new);
     for (long[] message : Collectives.exchange(team, messages)) {
       for (int at = 0, end; at < message.length; at = end) {
-        end = at + 3 + (int) message[at + 2];
-        List<Counts.Range> keys = drafts[(int) message[at]].keys.get((int) message[at + 1]);
-        keys.add(new Counts.Range(message, at + 3, end));
+        end = at + 2 + (int) message[at + 1];
+        drafts[(int) message[at]].keys.add(new Counts.Range(message, at + 2, end));
       }
     }
   }

@@ -38,7 +38,8 @@ public final class Sparsifying {
    */
   public static Rates rates(Share share, Greeting greeting, Post post, Progress progress) {
     RoundSpec spec = post.spec();
-    Peers peers = new OtherBanks(spec.hub(), post.bank(), share.ghostBank(), post);
+    Peers peers =
+        new OtherBanks(spec.hub(), post.bank(), share.ghostBank(), post, share.pairs().tiles());
     long seed = Hashing.mix(spec.seed(), post.bank(), greeting.coins());
     return Sparsifier.rates(share.pairs(), peers, aim(spec, accounts(share)), seed, progress);
   }

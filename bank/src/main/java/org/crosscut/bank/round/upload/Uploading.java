@@ -1,7 +1,9 @@
 package org.crosscut.bank.round.upload;
 
-import static org.crosscut.protocol.wire.UploadTerms.Pages.LAYERED;
 import static org.crosscut.protocol.wire.UploadTerms.Pages.RESENT;
+import static org.crosscut.protocol.wire.UploadTerms.Pages.RESENT_AFTER_EARLY;
+import static org.crosscut.protocol.wire.UploadTerms.Pages.SPLIT;
+import static org.crosscut.protocol.wire.UploadTerms.Pages.SPLIT_EARLY;
 import static org.crosscut.protocol.wire.UploadTerms.Pages.WHOLE;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
@@ -24,28 +28,40 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
-import org.crosscut.protocol.wire.EdgeLayers;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.protocol.wire.Announcement;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Patch;
+import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadTerms;
 import org.crosscut.spectral.sparsify.Previews;
 import org.crosscut.spectral.sparsify.Sample;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends an upload: the header and roster, the pages of a sample, and once that has passed its
  * measurement the index. Each part is sent by one rank.
  *
- * <p>A long upload leaves as its {@link Previews} are made. The pairs between own accounts fill the
- * link while the sample is completed and fitted, and the rest does while it is measured. A repair
- * then follows as a {@link Patch}.
+ * <p>A long upload leaves as its {@link Previews} are made. Far pairs fill the link while the
+ * sample is completed and fitted, and the rest of each {@link SplitPage} does while it is measured.
+ * A repair then follows as a {@link Patch}.
  */
 final class Uploading implements Previews {
+  /** The pairs inside tiles may not have been drawn when the early ones must leave. */
+  private static final long USUAL_EDGES_A_ROW = 5;
+
   private final Post post;
   private final LongPredicate leavesEarly;
 
-  private boolean hasLeft;
+  /** How the first sample has left, if it has. */
+  private UploadTerms.@Nullable Pages left;
+
+  /** By page, until the fit. */
+  private final Map<Integer, byte[]> early = new ConcurrentHashMap<>();
+
+  private boolean hasLeftEarly;
   private EdgeList patch = new EdgeList();
 
   /** The numbers and entries of the parts that this rank has sent of the latest sample. */
@@ -58,8 +74,13 @@ final class Uploading implements Previews {
   }
 
   /** Sends what no sample changes. */
-  static void sendRoster(Post post) {
-    post.tellHub(UploadHeader.TOPIC, post.map().header(Map.of())::encode);
+  static void sendRoster(Post post, Tiles tiles) {
+    // The second district's pages leave beside the first's. A hub at level 3 knows nothing of that.
+    int second =
+        tiles.districts() > 1 && splits(post)
+            ? EdgePage.count(post.map().rowsBefore(tiles.firstAccount(1)))
+            : 0;
+    post.tellHub(Announcement.TOPIC, new Announcement(post.map().header(Map.of()), second)::encode);
     List<byte[]> pages = post.map().rosterPages();
     for (int page = post.team().rank(); page < pages.size(); page += post.team().size()) {
       sendPart(post, Upload.partTopic(page), page, pages.get(page));
@@ -68,24 +89,71 @@ final class Uploading implements Previews {
 
   @Override
   public void drawn(List<Pairs> files) {
-    hasLeft = leavesEarly.test(files.stream().mapToLong(Pairs::count).sum());
-    if (!hasLeft) return;
-    send(List.of(inner(files)), 0, Upload::partTopic, page -> pairsOf(page.getFirst()));
+    long drawn = files.stream().mapToLong(Pairs::count).sum();
+    hasLeftEarly =
+        splits(post) && leavesEarly.test(Math.max(drawn, USUAL_EDGES_A_ROW * post.map().rows()));
+    if (!hasLeftEarly) return;
+    send(
+        files.stream().map(file -> new Pages.Source(file, Tile.LATER | Tile.GHOSTS)).toList(),
+        0,
+        Upload::partTopic,
+        page -> {
+          byte[] part = SplitPage.early(page, post.map().blockStarts(), post.map().seats());
+          early.put(numberOf(page), part);
+          return part;
+        });
   }
 
   @Override
   public void fitted(Pairs kept, List<Pairs> added) {
-    if (!hasLeft) return;
-    List<Pages.Source> unsent = new ArrayList<>(inner(added));
-    unsent.add(new Pages.Source(kept, Tile.GHOSTS));
+    if (leavesEarly.test(kept.count()) || hasLeftEarly) left = sendFirst(kept);
+  }
+
+  private static boolean splits(Post post) {
+    return post.spec().level() >= Levels.FOURTH;
+  }
+
+  private static int numberOf(EdgePage page) {
+    return page.firstRow() / EdgePage.ROWS;
+  }
+
+  /** Sends the first sample to leave, and returns how. */
+  private UploadTerms.Pages sendFirst(Pairs kept) {
+    if (!splits(post) || (!hasLeftEarly && post.map().rows() <= EdgePage.ROWS)) {
+      sendWhole(kept, Upload::partTopic);
+      return WHOLE;
+    }
+    UploadTerms.Pages form = hasLeftEarly ? SPLIT_EARLY : SPLIT;
+    Map<Integer, byte[]> near = new ConcurrentSkipListMap<>();
     send(
-        List.of(unsent, whole(kept)),
-        1,
+        whole(kept),
+        form.parts() - 2,
         Upload::partTopic,
-        page ->
-            EdgeLayers.encodeRest(
-                pairsOf(page.getFirst()),
-                EdgeLayers.encodeWeights(page.getLast(), post.map().rows())));
+        page -> {
+          SplitPage split = split(page);
+          near.put(numberOf(page), split.near());
+          return split.far();
+        });
+    // No near part may overtake the other range's far ones, without which the hub writes no row.
+    var _ = Collectives.sum(post.team(), 0L);
+    List<Map.Entry<Integer, byte[]>> held = List.copyOf(near.entrySet());
+    int first = parts(form.parts() - 1);
+    sent.addAll(
+        Parallel.map(
+            held.size(),
+            i -> send(Upload::partTopic, first + held.get(i).getKey(), held.get(i).getValue())));
+    return form;
+  }
+
+  private SplitPage split(EdgePage page) {
+    byte[] before = early.remove(numberOf(page));
+    return before == null
+        ? SplitPage.of(page, post.map().blockStarts(), post.map().seats())
+        : SplitPage.after(before, page, post.map().blockStarts(), post.map().seats());
+  }
+
+  private void sendWhole(Pairs kept, IntFunction<String> topic) {
+    send(whole(kept), 0, topic, page -> page.encode(post.map().blockStarts(), post.map().seats()));
   }
 
   @Override
@@ -95,30 +163,26 @@ final class Uploading implements Previews {
 
   /** Sends what the hub still lacks of a sample that has passed. Collective. */
   void finish(Sample sample) {
-    boolean hubCanPatch = post.spec().level() >= Levels.FOURTH;
-    if (hasLeft && !sample.redrawn() && (hubCanPatch || patch.size() == 0)) {
-      sendIndex(errors(sample), new UploadTerms(LAYERED, sendPatch()));
-      return;
+    if (left == null) {
+      sendIndex(errors(sample), new UploadTerms(sendFirst(sample.kept()), 0));
+    } else if (!sample.redrawn() && (splits(post) || patch.size() == 0)) {
+      sendIndex(errors(sample), new UploadTerms(left, sendPatch(parts(left.parts()))));
+    } else {
+      sent.clear();
+      UploadTerms.Pages form = hasLeftEarly ? RESENT_AFTER_EARLY : RESENT;
+      sendWhole(sample.kept(), number -> Upload.pageTopic(form, number, parts(1)));
+      sendIndex(errors(sample), new UploadTerms(form, 0));
     }
-    sent.clear();
-    IntFunction<String> topic =
-        hasLeft ? number -> Upload.resentTopic(number, parts(1)) : Upload::partTopic;
-    send(
-        List.of(whole(sample.kept())),
-        0,
-        topic,
-        page -> page.getFirst().encode(post.map().blockStarts(), post.map().seats()));
-    sendIndex(errors(sample), new UploadTerms(hasLeft ? RESENT : WHOLE, 0));
   }
 
   /** The ranks take turns. Returns the number of parts. */
-  private int sendPatch() {
+  private int sendPatch(int first) {
     int count = Math.ceilDiv(patch.size(), Patch.MOST_PAIRS);
     Patch seated = seatedPatch();
     for (int i = post.team().rank(); i < count; i += post.team().size()) {
       int from = i * Patch.MOST_PAIRS;
       Patch part = seated.slice(from, Math.min(seated.size(), from + Patch.MOST_PAIRS));
-      sent.add(send(Upload::partTopic, parts(2) + i, part.encode()));
+      sent.add(send(Upload::partTopic, first + i, part.encode()));
     }
     return count;
   }
@@ -139,16 +203,8 @@ final class Uploading implements Previews {
         Arrays.stream(order).map(i -> WeightCode.step(patch.weight()[i])).toArray());
   }
 
-  private static List<Pages.Source> inner(List<Pairs> files) {
-    return files.stream().map(file -> new Pages.Source(file, Tile.INSIDE | Tile.LATER)).toList();
-  }
-
   private static List<Pages.Source> whole(Pairs file) {
     return List.of(new Pages.Source(file, Tile.ONCE));
-  }
-
-  private byte[] pairsOf(EdgePage page) {
-    return page.encodePairs(post.map().blockStarts(), post.map().seats());
   }
 
   /** Those of the roster, and of so many layers of pages. */
@@ -156,22 +212,17 @@ final class Uploading implements Previews {
     return post.map().rosterPages().size() + layers * EdgePage.count(post.map().rows());
   }
 
-  /** Sends a part for each page, which is coded from what each list of sources has on it. */
+  /** Sends a part for each page, which is coded from what the sources have on it. */
   private void send(
-      List<List<Pages.Source>> sources,
+      List<Pages.Source> sources,
       int layer,
       IntFunction<String> topic,
-      Function<List<EdgePage>, byte[]> coder) {
+      Function<EdgePage, byte[]> coder) {
     Pages pages =
         new Pages(
             sources,
             new Pages.Seats(post.map().rows(), post.map().seatOfVertex(), post.map()::rowsBefore));
-    sent.addAll(
-        pages.map(page ->
-            send(
-                topic,
-                parts(layer) + page.getFirst().firstRow() / EdgePage.ROWS,
-                coder.apply(page))));
+    sent.addAll(pages.map(page -> send(topic, parts(layer) + numberOf(page), coder.apply(page))));
   }
 
   /** Returns what {@link #sent} keeps of it. */
@@ -182,7 +233,7 @@ final class Uploading implements Previews {
 
   private void sendIndex(Map<String, Double> errors, UploadTerms terms) {
     byte[][] sentByRank = Collectives.gather(post.team(), Packed.join(sent.toArray(byte[][]::new)));
-    int parts = parts(terms.pages() == LAYERED ? 2 : 1) + terms.patches();
+    int parts = parts(terms.pages().parts()) + terms.patches();
     post.tellHub(
         Upload.TOPIC,
         () ->

@@ -76,7 +76,7 @@ class PagesTest {
       Pages.Seats seats =
           new Pages.Seats(
               ROWS, seat, end -> (int) Arrays.stream(seat, 0, end).filter(s -> s >= 0).count());
-      return new Pages(List.of(sources), seats).map(List::getFirst);
+      return new Pages(sources, seats).map(page -> page);
     }
   }
 
