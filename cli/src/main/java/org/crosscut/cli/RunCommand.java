@@ -16,7 +16,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.cluster.Topology;
-import org.crosscut.node.Preparation;
+import org.crosscut.site.node.Node;
 import org.crosscut.protocol.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +65,7 @@ final class RunCommand extends Action {
     }
     ClusterSpec spec = shape.applyTo(ClusterSpec.of(transfers.banks(), 1));
     try (TemporaryCluster temporary =
-        new TemporaryCluster("-D" + Preparation.ONE_ROUND_PROPERTY + "=true")) {
+        new TemporaryCluster("-D" + Node.ONE_ROUND_PROPERTY + "=true")) {
       LocalCluster cluster = temporary.cluster().repeatable();
       Ingest checked = checkAndStart(transfers, cluster, spec, terminal);
       Steps.ingest(cluster.client(), checked, terminal);

@@ -1,5 +1,6 @@
 package org.crosscut.node;
 
+import org.crosscut.site.engine.Rank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import org.crosscut.site.engine.Ranks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Where an engine's process begins: {@code EngineMain [BANK]}, with no bank at the hub. */
+/** Where an engine's process begins: {@code EngineMain [BANK [STANDING]]}. Only a bank's voter has that folder. */
 public final class EngineMain {
   private EngineMain() {}
 
@@ -23,7 +24,7 @@ public final class EngineMain {
     Errors.endProcessWith(_ -> Runtime.getRuntime().halt(1));
     offerToDieFirst();
     try {
-      Ranks.serve(new Program(arguments.length == 0 ? null : arguments[0]));
+      Ranks.serve(new Program(arguments.length == 0 ? null : arguments[0], arguments.length < 2 ? null : Path.of(arguments[1])));
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);
@@ -40,12 +41,17 @@ public final class EngineMain {
     }
   }
 
-  private record Program(@Nullable String bank) implements Ranks.Program {
+  private record Program(@Nullable String bank, @Nullable Path standing) implements Ranks.Program {
     @Override
     public Computation begin(RoundSpec spec) {
       return bank == null
           ? HubNode.computation(spec)
-          : BankNode.computation(spec, spec.banks().indexOf(bank));
+          : BankNode.computation(spec, spec.banks().indexOf(bank), standing);
+    }
+
+    @Override
+    public byte[] prepare(byte[] order, Rank.Voters voters) {
+      return BankNode.prepare(order, voters);
     }
 
     @Override

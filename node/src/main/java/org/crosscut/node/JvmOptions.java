@@ -1,5 +1,6 @@
 package org.crosscut.node;
 
+import org.crosscut.bank.node.BankNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -107,7 +108,10 @@ public final class JvmOptions {
     command.addAll(givenForEngine());
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), EngineMain.class.getName()));
-    if (config.hub().isEmpty()) command.add(config.site());
+    if (config.hub().isEmpty()) {
+      command.add(config.site());
+      if (config.self().voter()) command.add(Path.of(config.data(), BankNode.STANDING_FOLDER).toString());
+    }
     return new Engine.Launch(command, heapMib << 20, scratch);
   }
 

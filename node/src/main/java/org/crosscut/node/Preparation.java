@@ -18,13 +18,6 @@ public final class Preparation {
    */
   public static final String CROWDED_PROPERTY = "crosscut.crowded";
 
-  /**
-   * Set on a node that will run just one round, and soon, as {@code run} does. Its engine starts at
-   * once and does not rehearse, which would cost more than it saves that round. It is off because a
-   * lasting node has idle time for it (journal/engine.md).
-   */
-  public static final String ONE_ROUND_PROPERTY = "crosscut.oneRound";
-
   /** With fewer, a rehearsal would take the cores that a restart or a round needs. */
   private static final int SPARE_CORES = 8;
 
@@ -38,7 +31,7 @@ public final class Preparation {
     boolean crowded = Boolean.getBoolean(CROWDED_PROPERTY);
     Thread.Builder thread = Thread.ofPlatform().daemon().name("preparation");
     node.onceComputing(() -> {
-      if (Boolean.getBoolean(ONE_ROUND_PROPERTY)) {
+      if (Boolean.getBoolean(Node.ONE_ROUND_PROPERTY)) {
         thread.start(node.engine()::start);
       } else if (Runtime.getRuntime().availableProcessors() >= SPARE_CORES) {
         thread.start(() -> rehearseWhen(node, POLL, () -> !crowded || node.expectsLargeRounds()));

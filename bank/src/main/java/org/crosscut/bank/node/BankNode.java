@@ -1,10 +1,13 @@
 package org.crosscut.bank.node;
 
+import org.jspecify.annotations.Nullable;
+import org.crosscut.site.engine.Part;
+import org.crosscut.bank.standing.Standing;
+import org.crosscut.site.engine.Rank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.base.Levels;
@@ -28,6 +31,9 @@ import org.crosscut.site.timeline.Informant;
 
 /** Starts a node of a bank. */
 public final class BankNode {
+  /** In a voter's data folder, for what it has prepared. It may be deleted at any time. */
+  public static final String STANDING_FOLDER = "standing";
+
   private static final long LARGE_ROWS = 400_000;
 
   private static final Duration TIDY_EVERY = Duration.ofSeconds(1);
@@ -56,13 +62,15 @@ public final class BankNode {
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
       node.repeat("sweep", TIDY_EVERY, () -> sweep(voter, ledger));
-      new VoterService(ledger, voter.files(), tables).serve(node);
+      VoterService service = new VoterService(ledger, voter.files(), tables);
+      service.serve(node);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       FlowFiles flowFiles = new FlowFiles(voter.files());
       ServedClusterings servedClusterings =
           new ServedClusterings(voter, kept -> flowFiles.of(kept).watchedFlows());
       Api api = new Api(voter, servedClusterings);
       StatusRoutes.add(api, voter);
+      new Preparer(voter, ledger, role::entry, service.ofPins()).start(api.metrics());
       ClusteringRoutes.add(api, servedClusterings, role.desk());
       Decisions decisions = new Decisions(voter, role.desk());
       CaseRoutes cases =
@@ -118,18 +126,30 @@ public final class BankNode {
     return Origin.keysIn(data.resolve("origin")).contains(WatermarkSeal.keyOf(secret));
   }
 
-  /** The program of every rank. */
-  public static Computation computation(RoundSpec spec, int bank) {
-    BankRound round = new BankRound(spec, bank);
+  /** The program of every rank. {@code standing} is a voter's {@link #STANDING_FOLDER}. */
+  public static Computation computation(RoundSpec spec, int bank, @Nullable Path standing) {
     return rank -> {
+      // A leader of release 0.6 may seat more than one.
+      if (rank.part() == Part.WHOLE && rank.team().rank() > 0) return new byte[0];
       Brief brief = Json.read(rank.brief(), Brief.class);
       try (VoterCalls voters = new VoterCalls(rank.voters(), spec.round())) {
-        return round
-            .run(rank.team(), rank.courier(), brief, voters, rank.progress())
-            .map(BankResult::encode)
-            .orElse(new byte[0]);
+        BankRound round = new BankRound(spec, bank, brief, rank.courier(), voters, rank.progress());
+        Standing folder = standing == null ? null : new Standing(standing, voters::tailSince);
+        return switch (rank.part()) {
+          case WHOLE -> round.runAlone(folder).encode();
+          case SPEAKER -> round.speak().encode();
+          case RANGE -> {
+            round.runRange(rank.team(), rank.isDeserted(), folder);
+            yield new byte[0];
+          }
+        };
       }
     };
+  }
+
+  /** The engine's work between rounds. */
+  public static byte[] prepare(byte[] order, Rank.Voters own) {
+    return Json.write(Json.read(order, Chore.class).run(own));
   }
 
   private static void checkLimits(NodeConfig config) throws IOException {

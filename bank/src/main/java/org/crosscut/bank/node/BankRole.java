@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.bank.round.build.Layout;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -60,7 +61,7 @@ import org.jspecify.annotations.Nullable;
 /** A bank's log, which orders transfers and cuts together, and its leader's part in a round. */
 final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** A speaker and two ranges. */
-  private static final int SEATS = 3;
+  static final int SEATS = 3;
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -291,7 +292,9 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     }
     ShareMemory memory = ShareMemory.guess(accounts, pairs);
     long bytes = Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
-    return new Needs(1, SEATS, _ -> bytes);
+    // The ranks of release 0.6 would all run one program.
+    if (spec.level() < Levels.FOURTH) return new Needs(1, 1, _ -> bytes);
+    return new Needs(pairs >= Layout.dividedPairs() ? SEATS : 1, SEATS, _ -> bytes, true);
   }
 
   @Override
@@ -306,7 +309,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   @Override
   public byte[] brief(
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, int rank) {
-    return Json.write(brief(voter, spec).forRank(rank));
+    return Json.write(brief(voter, spec));
   }
 
   /**
@@ -320,7 +323,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       throw new Aborted("round " + spec.round() + " has ended");
     }
     boolean whole =
-        state.latest().stream().flatMap(c -> c.files().names()).allMatch(voter.files()::holds);
+        state.latest().stream().flatMap(c -> c.files().names()).allMatch(voter.files()::holds)
+        && layoutFiles(state).stream().allMatch(voter.files()::holds);
     if (briefed == null
         || briefed.attempt.round() != spec.round()
         || (!whole && !briefed.attempt.equals(state.attempt()))) {
@@ -331,7 +335,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
               .flatMap(
                   c -> voter.recall(c.files().labels(), table -> earlier(voter, spec, c, table)))
               .orElse(null);
-      Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
+      Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, layout(voter));
       briefed = new Briefed(state.attempt(), brief.withFlows(flows(voter, spec)));
     }
     briefed = new Briefed(state.attempt(), briefed.brief);
@@ -376,13 +380,16 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return day == Bins.UNDATED ? null : LocalDate.ofEpochDay(day).toString();
   }
 
-  /** The last clustering's, unless this voter lacks any of them. */
-  private static List<String> blocks(Voter<BankState, ?, ?> voter) {
-    List<String> files = voter.state().latest().map(c -> c.files().blocks()).orElse(List.of());
-    return files.stream().allMatch(voter.files()::fetch)
-            && files.stream().allMatch(voter.files()::holds)
+  /** The logged one's files, unless this voter lacks any. No other is logged during a round. */
+  private static List<String> layout(Voter<BankState, ?, ?> voter) {
+    List<String> files = layoutFiles(voter.state());
+    return files.stream().allMatch(file -> voter.files().fetch(file) && voter.files().holds(file))
         ? files
         : List.of();
+  }
+
+  private static List<String> layoutFiles(BankState state) {
+    return state.layout() == null ? List.of() : state.layout().files();
   }
 
   private Brief.Earlier earlier(
@@ -414,7 +421,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         cut(voter, spec),
         voter
             .store(null, result.labelIndex(), parts, audit)
-            .withBlocks(result.blocks())
             .withFlows(flows));
   }
 }

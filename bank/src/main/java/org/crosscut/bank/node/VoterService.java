@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.site.engine.Rank;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.concurrent.Semaphore;
@@ -88,6 +89,11 @@ final class VoterService {
     } finally {
       storing.release(bytes);
     }
+  }
+
+  /** For this node's own engine alone. Another voter's pin of the same number is another moment. */
+  Rank.Voters ofPins() {
+    return (_, _, request) -> read(request, true);
   }
 
   private byte[] read(byte[] request, boolean isOwnRank) {

@@ -1,103 +1,107 @@
 package org.crosscut.bank.round;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import org.crosscut.bank.align.Greeting;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.crosscut.bank.flows.FlowSearch;
-import org.crosscut.bank.round.build.LedgerSource;
-import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.build.ShareMemory;
-import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.bank.round.build.Shares;
-import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.names.Naming;
-import org.crosscut.bank.round.names.Numbers;
-import org.crosscut.bank.round.names.RowMap;
-import org.crosscut.bank.round.upload.Post;
-import org.crosscut.bank.round.upload.Sparsifying;
+import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
-import org.crosscut.base.files.SpareMemory;
+import org.crosscut.base.Thrown;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A bank's round, as each of its ranks runs it: build the share, align, sparsify, upload, refine
- * and score. Pairs lie in temporary files, which the ranks divide, and each rank's heap has a few
- * numbers for every account.
+ * A bank's round. Its <em>speaker</em> does all that needs hashes of names, and searches for flows.
+ * One or two {@link Range}s do all that needs pairs. They meet at a {@link Shelf}.
  *
- * <p>What the bank sends follows from the cut and from what it receives, whatever the team's size.
- * So a round can be run again, by any team. A {@code Refusal} on any rank ends the round.
+ * <p>What the bank sends follows from the cut, the brief and what it receives, however it is
+ * seated. So any part can be run again, anywhere. A {@code Refusal} at any seat ends the round.
  */
-public record BankRound(RoundSpec spec, int bank) {
-  /** Collective. The result is present at rank 0. */
-  public Optional<BankResult> run(
-      Team team, Courier courier, Brief brief, Voters given, Progress progress) {
+public record BankRound(
+    RoundSpec spec, int bank, Brief brief, Courier courier, Voters voters, Progress progress) {
+  private static final String RESULT = "result";
+
+  public BankRound {
     spec.checkRunnable();
+    voters = new MarkedVoters(voters);
+  }
+
+  /**
+   * Does all of it in this process. The search for flows waits for the upload, whose heap and cores
+   * it then has.
+   */
+  public BankResult runAlone(Shares.@Nullable Folder standing) {
+    expectFlows();
+    HeapShelf shelf = new HeapShelf();
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    try (var _ = new Aside<>("speaker", () -> nameOrEnd(shelf, failure));
+        Range range = new Range(this, Team.SOLO, () -> false, shelf, standing)) {
+      range.upload();
+      try (FlowSearch flows = searchFlows()) {
+        return range.step(range::conclude).orElseThrow().withFlows(flows.await());
+      }
+    } catch (Aborted e) {
+      Thrown.rethrow(failure.get());
+      throw e;
+    }
+  }
+
+  private boolean nameOrEnd(HeapShelf shelf, AtomicReference<@Nullable Throwable> failure) {
+    try {
+      Naming.run(spec, bank, brief, courier, voters, shelf, progress);
+    } catch (RuntimeException | Error e) {
+      failure.set(e);
+      shelf.end("the speaker has failed");
+    }
+    return true;
+  }
+
+  /** The speaker's seat. It is usually the leader's, whose clients are left a core. */
+  public BankResult speak() {
+    expectFlows();
+    Shelf shelf = new PostedShelf(courier);
+    AtomicReference<@Nullable String> flowFile = new AtomicReference<>();
+    Parallel.withAtMost(
+        Parallel.threads() - 1,
+        () -> {
+          try (FlowSearch flows = searchFlows()) {
+            Naming.run(spec, bank, brief, courier, voters, shelf, progress);
+            flowFile.set(flows.await());
+          }
+        });
+    return BankResult.decode(shelf.bytes(RESULT)).withFlows(flowFile.get());
+  }
+
+  /**
+   * A range's seat. Collective.
+   *
+   * @param isDeserted whether the team has failed because the other range has left for good
+   */
+  public void runRange(Team ranges, BooleanSupplier isDeserted, Shares.@Nullable Folder standing) {
+    Shelf shelf = new PostedShelf(courier);
+    try (Range range = new Range(this, ranges, isDeserted, shelf, standing)) {
+      range.upload();
+      var _ =
+          range.step(share -> {
+            range.conclude(share).ifPresent(result -> shelf.put(RESULT, result.encode()));
+            return true;
+          });
+    }
+  }
+
+  private FlowSearch searchFlows() {
+    return new FlowSearch(spec, bank, 0, brief.flows(), courier, voters, progress);
+  }
+
+  private void expectFlows() {
     if (brief.flows() != null) {
       progress.expect(ShareMemory.guess(brief.accounts(), brief.accounts()).withFlowsBytes());
     }
-    SpareMemory.OF_PROCESS.reclaimHeap();
-    Voters voters = new MarkedVoters(given);
-    HeapShelf shelf = new HeapShelf();
-    List<Aside<RowMap>> hearing = new ArrayList<>();
-    try (Aside<Boolean> speaking =
-            new Aside<>("speaker", () -> speak(team, courier, brief, voters, shelf, progress));
-        Share share =
-            Shares.build(
-                team,
-                source(brief, voters),
-                null,
-                null,
-                (vertexOfId, live, pieceStarts, vertices) -> {
-                  Numbers numbers = new Numbers(vertexOfId, live, pieceStarts, vertices);
-                  hearing.add(new Aside<>("seats", () -> RowMap.hear(shelf, numbers, voters)));
-                },
-                progress)) {
-      progress.stage("align");
-      speaking.await();
-      try (RowMap map = hearing.getFirst().await()) {
-        Post post = new Post(spec, bank, team, courier, () -> map);
-        SpareMemory.OF_PROCESS.reclaimHeap();
-        Sparsifying.upload(
-            share, Sparsifying.rates(share, brief.greeting(), post, progress), post, progress);
-        SpareMemory.OF_PROCESS.reclaimHeap();
-        try (FlowSearch flows =
-            new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, voters, progress)) {
-          Optional<BankResult> result = new Closing(share, post, voters, progress, brief).run();
-          return result.map(found -> found.withFlows(flows.await()));
-        }
-      }
-    } finally {
-      hearing.forEach(Aside::close);
-    }
-  }
-
-  private ShareSource source(Brief brief, Voters voters) {
-    byte[] key = Greeting.keyFor("layout", brief.greeting().key(), spec.round());
-    return new LedgerSource(
-        new LedgerSource.Bank(spec.numbers(), bank, brief.accounts(), 0, key),
-        spec.weights(),
-        voters,
-        voters::namePage);
-  }
-
-  /** Every rank has a speaker of its own, and only the first is heard. */
-  private boolean speak(
-      Team team, Courier courier, Brief brief, Voters voters, Shelf shelf, Progress progress) {
-    Courier mute =
-        new Courier() {
-          @Override
-          public void send(int site, String topic, byte[] body) {}
-
-          @Override
-          public byte[] receive(int site, String topic) {
-            return courier.receive(site, topic);
-          }
-        };
-    Naming.run(spec, bank, brief, team.rank() == 0 ? courier : mute, voters, shelf, progress);
-    return true;
   }
 }

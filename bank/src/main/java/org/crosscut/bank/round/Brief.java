@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param accounts the dictionary's size at the cut
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks unused; release 0.6 kept files of blocks from round to round
- * @param flows null if the bank does not search for flows; only rank 0 needs it
- * @param incomeKey for exact comparisons of sums with peers; only rank 0 has it
+ * @param flows null if the bank does not search for flows
+ * @param incomeKey for exact comparisons of sums with peers
+ * @param layout null if the round must make its own
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Brief(
@@ -28,14 +29,18 @@ public record Brief(
     @Nullable Earlier earlier,
     List<String> blocks,
     @Nullable FlowBrief flows,
-    byte @Nullable [] incomeKey) {
+    byte @Nullable [] incomeKey,
+    @Nullable LaidOut layout) {
+  /** The files of the logged layout, and the numbering of the cut's accounts. */
+  public record LaidOut(List<String> files, long numbering) {}
+
   /**
    * A stored label table, and the round that made it.
    *
    * @param checksums the table's, if this round has that one's {@link
    *     org.crosscut.protocol.RoundInput}; else empty
-   * @param rings a {@link RingMemory}; only rank 0 needs it
-   * @param revisions its {@link RingMemory#revisions}; likewise
+   * @param rings a {@link RingMemory}
+   * @param revisions its {@link RingMemory#revisions}
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Earlier(
@@ -57,7 +62,7 @@ public record Brief(
       Snapshot snapshot,
       byte[] secret,
       @Nullable Earlier earlier,
-      List<String> blocks) {
+      List<String> layout) {
     int accounts = snapshot.accounts().size();
 
     return new Brief(
@@ -65,18 +70,13 @@ public record Brief(
         accounts,
         Greeting.of(secret, spec.round(), snapshot.position()),
         earlier,
-        blocks,
+        List.of(),
         null,
-        Greeting.keyFor("income", secret, spec.round()));
-  }
-
-  public Brief forRank(int rank) {
-    if (rank == 0 || earlier == null) return this;
-    Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0], null);
-    return new Brief(cut, accounts, greeting, less, blocks, null, null);
+        Greeting.keyFor("income", secret, spec.round()),
+        layout.isEmpty() ? null : new LaidOut(layout, snapshot.accounts().numbering()));
   }
 
   public Brief withFlows(@Nullable FlowBrief search) {
-    return new Brief(cut, accounts, greeting, earlier, blocks, search, incomeKey);
+    return new Brief(cut, accounts, greeting, earlier, blocks, search, incomeKey, layout);
   }
 }

@@ -18,7 +18,7 @@ import org.crosscut.protocol.Courier;
  *
  * <pre>
  * topic      length:varint              in elements
- * topic/N    elements as in memory       a megabyte of them
+ * topic#N    elements as in memory       a megabyte of them
  * </pre>
  */
 public record PostedShelf(Courier courier) implements Shelf {
@@ -57,7 +57,7 @@ public record PostedShelf(Courier courier) implements Shelf {
   private void put(String topic, int length, MemorySegment values) {
     courier.send(Courier.HOME, topic, new ByteWriter().writeVarInt(length).toArray());
     for (int piece : pieces(values)) {
-      courier.send(Courier.HOME, topic + "/" + piece, slice(values, piece).toArray(JAVA_BYTE));
+      courier.send(Courier.HOME, topic + "#" + piece, slice(values, piece).toArray(JAVA_BYTE));
     }
   }
 
@@ -78,7 +78,7 @@ public record PostedShelf(Courier courier) implements Shelf {
 
   private boolean fill(String topic, List<Integer> pieces, MemorySegment values) {
     for (int piece : pieces) {
-      byte[] body = courier.receive(Courier.HOME, topic + "/" + piece);
+      byte[] body = courier.receive(Courier.HOME, topic + "#" + piece);
       MemorySegment into = slice(values, piece);
       if (body.length != into.byteSize()) {
         throw new IllegalStateException(topic + " is read as another type than it was put");

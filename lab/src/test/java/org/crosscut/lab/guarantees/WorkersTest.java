@@ -1,5 +1,6 @@
 package org.crosscut.lab.guarantees;
 
+import org.crosscut.site.node.Node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -42,7 +43,7 @@ class WorkersTest {
           List.of("build", "sample", "regions"),
           List.of("names", "label table", "labels"),
           List.of("resistances", "solve at hub", "refine at banks"),
-          List.of("align", "refine", "score"),
+          List.of("measure", "refine", "score"),
           List.of("sample", "score at hub", "sparsify"));
 
   enum Fault {
@@ -62,7 +63,7 @@ class WorkersTest {
   static void start(@TempDir Path folder) {
     hosts = new HostFaults(folder);
     Dataset dataset = Scene.payments(3000, 2);
-    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 1), hosts.jvmOption());
+    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 1), hosts.jvmOption(), "-D" + Node.DIVIDED_PROPERTY + "=1");
     cluster = scene.cluster();
     scene.ingest(dataset, 0);
     SITES.forEach(site -> cluster.addWorkers(site, RANKS + 1, Reporter.SILENT));
@@ -128,7 +129,10 @@ class WorkersTest {
     String site = SITES.get(place);
     Fault fault = Fault.values()[(row + place + shift) % Fault.values().length];
     int rank = (row + 2 * place + 2 * shift) % RANKS;
-    if (STAGES.get(row).get(place).startsWith("score")) {
+    if (isBank(site)) {
+      // Only its ranges send each other anything.
+      rank = fault == Fault.PARTED ? Math.max(1, rank) : rank;
+    } else if (STAGES.get(row).get(place).startsWith("score")) {
       // Rank 0 ends a round alone, so there is nobody to part it from.
       rank = 0;
       fault = fault == Fault.PARTED ? Fault.KILLED : fault;
@@ -142,9 +146,11 @@ class WorkersTest {
     awaitHeld(workers, blow);
     List<String> team = scene.leaderOf(blow.site).team();
     String victim = team.get(blow.rank % team.size());
-    // Rank 0 takes part in every reduction, so every stage has a message between these two.
-    String other = team.get(victim.equals(team.getFirst()) ? 1 : 0);
-    awaitHeld(List.of(victim), blow);
+    // The first takes part in every reduction, so every stage has a message between these two.
+    int first = isBank(blow.site) ? 1 : 0;
+    String other = team.get(victim.equals(team.get(first)) ? first + 1 : first);
+    // A bank's speaker has no stages.
+    if (blow.rank >= first) awaitHeld(List.of(victim), blow);
     switch (blow.fault) {
       case KILLED -> cluster.kill(victim);
       case PAUSED -> cluster.pause(victim);
@@ -156,6 +162,10 @@ class WorkersTest {
     workers.forEach(node -> hosts.holdAtStage(node, ""));
     if (blow.fault == Fault.KILLED) cluster.launch(victim);
     return blow;
+  }
+
+  private static boolean isBank(String site) {
+    return !site.equals(NodeConfig.HUB);
   }
 
   private static void awaitHeld(List<String> anyOf, Blow blow) {

@@ -1,5 +1,7 @@
 package org.crosscut.node.inprocess;
 
+import java.util.function.Consumer;
+import org.crosscut.base.Aside;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -49,7 +51,6 @@ public final class InProcessRound {
   private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
   private @Nullable Outcome previousOutcome;
   private IntFunction<@Nullable Result> previousAtBank = _ -> null;
-  private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
   private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
   private IntFunction<@Nullable List<String>> watchlists = _ -> List.of();
@@ -67,7 +68,6 @@ public final class InProcessRound {
    */
   public record BankFiles(
       List<byte[]> labelTable,
-      List<byte[]> blocks,
       List<byte[]> auditParts,
       RoundInput input,
       FlowFile flows) {
@@ -100,7 +100,6 @@ public final class InProcessRound {
 
   /** Gives every site what it stored in an earlier round. */
   public InProcessRound after(Result earlier) {
-    previousBlocks = bank -> earlier.banks.get(bank).blocks();
     previousInput = bank -> earlier.banks.get(bank).input();
     return after(Outcome.decode(earlier.hub.outcome()), _ -> earlier);
   }
@@ -116,28 +115,35 @@ public final class InProcessRound {
     hubNodes.remove(new Node(site, rank));
   }
 
-  /** Runs one attempt. If a site fails, the others are called off and its failure is thrown. */
+  /**
+   * Runs one attempt. If a site fails, the others are called off and its failure is thrown. A bank
+   * that is given several ranks has two ranges, and a speaker beside the first.
+   */
   public Result attempt(Switchboard links, IntUnaryOperator ranksOfSite) {
     Map<Integer, BankFiles> banks = new ConcurrentHashMap<>();
     AtomicReference<@Nullable HubResult> hub = new AtomicReference<>();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    Consumer<Throwable> fail =
+        cause -> {
+          failure.compareAndSet(null, cause);
+          links.abort();
+        };
     LocalTeams.run(
         spec.hub() + 1,
         sites -> {
           int site = sites.rank();
           return LocalTeams.run(
-              ranksOfSite.applyAsInt(site),
+              Math.min(ranksOfSite.applyAsInt(site), site == spec.hub() ? Integer.MAX_VALUE : 2),
               team -> {
                 try {
                   if (site == spec.hub()) {
                     runHub(team, links.courier(site), hub);
                   } else {
-                    runBank(site, team, links.courier(site), banks);
+                    runBank(site, team, links.courier(site), banks, fail);
                   }
                   return true;
                 } catch (RuntimeException | Error e) {
-                  failure.compareAndSet(null, e);
-                  links.abort();
+fail.accept(e);
                   return false;
                 }
               });
@@ -157,7 +163,7 @@ public final class InProcessRound {
     if (site == spec.hub()) {
       runHub(Team.SOLO, courier, new AtomicReference<>());
     } else {
-      runBank(site, Team.SOLO, courier, new ConcurrentHashMap<>());
+      runBank(site, Team.SOLO, courier, new ConcurrentHashMap<>(), _ -> {});
     }
   }
 
@@ -168,7 +174,7 @@ public final class InProcessRound {
     node.run(team, courier, previousOutcome, Instant.EPOCH, stages).ifPresent(result::set);
   }
 
-  private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results) {
+  private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results, Consumer<Throwable> fail) {
     Snapshot snapshot = snapshots.get(bank);
     // Nothing here is private, and a fixed secret lets a failing round be run again.
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
@@ -186,7 +192,7 @@ public final class InProcessRound {
                 ? null
                 : Brief.Earlier.of(
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
-            previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
+            List.of());
     FlowFile.Past past =
         last == null
             ? FlowFile.Past.NONE
@@ -194,16 +200,37 @@ public final class InProcessRound {
     List<String> watched = watchlists.apply(bank);
     FlowBrief flows = watched == null ? null : FlowBrief.of(spec, snapshot, secret, past, watched);
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    new BankRound(spec, bank)
-        .run(team, courier, brief.withFlows(flows).forRank(team.rank()), voters, stages)
-        .ifPresent(result -> results.put(bank, files(result, input, past.file())));
+    BankRound round =
+        new BankRound(spec, bank, brief.withFlows(flows), courier, voters, stages);
+    if (team.rank() > 0) {
+      round.runRange(team, () -> false, null);
+    } else {
+      BankResult result = team.size() == 1 ? round.runAlone(null) : lead(round, team, fail);
+      results.put(bank, files(result, input, past.file()));
+    }
+  }
+
+  /** The speaker and the first range. */
+  private static BankResult lead(BankRound round, Team ranges, Consumer<Throwable> fail) {
+    Supplier<BankResult> speaking =
+        () -> {
+          try {
+            return round.speak();
+          } catch (RuntimeException | Error e) {
+fail.accept(e);
+            throw e;
+          }
+        };
+    try (Aside<BankResult> speaker = new Aside<>("speaker", speaking)) {
+      round.runRange(ranges, () -> false, null);
+      return speaker.await();
+}
   }
 
   private BankFiles files(BankResult result, RoundInput input, FlowFile past) {
     Stream<byte[]> parts = result.labelParts().stream().map(stored::get);
     return new BankFiles(
         Stream.concat(Stream.of(result.labelIndex()), parts).toList(),
-        result.blocks().stream().map(stored::get).toList(),
         result.auditParts().stream().map(stored::get).toList(),
         input,
         Optional.ofNullable(result.flows())

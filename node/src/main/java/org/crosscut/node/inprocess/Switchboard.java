@@ -1,5 +1,6 @@
 package org.crosscut.node.inprocess;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,8 @@ public final class Switchboard {
     return new Courier() {
       @Override
       public void send(int site, String topic, byte[] body) {
-        deliver(link.apply(new Message(self, site, topic, body)));
+        if (site == HOME) shelve(new Address(HOME, self, topic), body);
+        else deliver(link.apply(new Message(self, site, topic, body)));
       }
 
       @Override
@@ -87,6 +89,14 @@ public final class Switchboard {
       throw new IllegalStateException("topic " + message.topic + " was used twice");
     }
     sent.add(message);
+    notifyAll();
+  }
+
+  /** What a site's ranks tell each other crosses no link. */
+  private synchronized void shelve(Address address, byte[] body) {
+    if (!Arrays.equals(bodies.computeIfAbsent(address, _ -> body), body)) {
+      throw new IllegalStateException("topic " + address.topic + " has two values");
+    }
     notifyAll();
   }
 

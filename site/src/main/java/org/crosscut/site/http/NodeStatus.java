@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param log what this voter's log is doing, or waiting for
  * @param stage of the running round at this site, or empty
  * @param team at the leader, the nodes that computed its newest attempt, by rank
+ * @param standing at a bank, what this voter has prepared for the next round, in words
  * @param bank whether the site is one
  * @param hub the site that publishes, as far as this one has logged
  * @param hubEpoch rises with each takeover
@@ -43,6 +44,7 @@ public record NodeStatus(
     String log,
     String stage,
     List<String> team,
+    @Nullable String standing,
     @Nullable Long latest,
     boolean bank,
     @Nullable String hub,

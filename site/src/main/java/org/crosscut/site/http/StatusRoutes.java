@@ -100,6 +100,7 @@ public final class StatusRoutes {
         voter.log().status(),
         told.map(b -> b.health().stage()).orElse(""),
         voter.tenure().map(Tenure::team).orElse(List.of()),
+        voter.node().readiness(),
         voter
             .served()
             .flatMap(SiteState::latest)

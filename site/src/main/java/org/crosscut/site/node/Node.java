@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -43,6 +44,13 @@ public final class Node implements AutoCloseable {
    */
   public static final String DIVIDED_PROPERTY = "crosscut.dividedPairs";
 
+  /**
+   * Set on a node that will run just one round, and soon, as {@code run} does. Its engine starts at
+   * once and neither rehearses nor prepares, which would cost more than it saves that round. It is off because a
+   * lasting node has idle time for it (journal/engine.md).
+   */
+  public static final String ONE_ROUND_PROPERTY = "crosscut.oneRound";
+
   static final String SENT_FOLDER = "sent";
 
   /** In the data folder, for the temporary files of rounds. */
@@ -69,6 +77,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<String> removal = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile boolean inRound;
+  private volatile Supplier<@Nullable String> readiness = () -> null;
 
   private volatile BooleanSupplier expectsLargeRounds = () -> true;
 
@@ -237,6 +246,25 @@ public final class Node implements AutoCloseable {
   /** Whether this site's rounds may be shared among several nodes. */
   public boolean sharesRounds() {
     return !config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1;
+  }
+
+  /** Whether another voter of this site runs on this one's machine. */
+  public boolean sharesMachine() {
+    return !lineup().indispensable();
+  }
+
+  /** Whether a round that has use for so many ranks gives none to a voter, when all are up. */
+  public boolean leavesRoundsToWorkers(int useful) {
+    return lineup().sparesVoters(useful);
+  }
+
+  /** In words, what a bank's voter has prepared for the next round. */
+  public @Nullable String readiness() {
+    return readiness.get();
+  }
+
+  public void tellReadiness(Supplier<@Nullable String> words) {
+    readiness = words;
   }
 
   /** Whether this node has computed for a round that is not yet over. */

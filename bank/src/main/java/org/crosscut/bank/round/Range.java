@@ -1,0 +1,156 @@
+package org.crosscut.bank.round;
+
+import org.crosscut.bank.align.Greeting;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.crosscut.bank.round.build.Layout;
+import org.crosscut.bank.round.build.LedgerSource;
+import org.crosscut.bank.round.build.Share;
+import org.crosscut.bank.round.build.ShareMemory;
+import org.crosscut.bank.round.build.Shares;
+import org.crosscut.bank.round.close.Closing;
+import org.crosscut.bank.round.names.Numbers;
+import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.bank.round.upload.Post;
+import org.crosscut.bank.round.upload.Sparsifying;
+import org.crosscut.base.Aside;
+import org.crosscut.base.files.SpareMemory;
+import org.crosscut.bsp.Team;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.spectral.sparsify.Rates;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One range's way through a round's three <em>steps</em>: the rates, the sample and the close. Each
+ * ends in objects that both ranges have in their heaps, and once the leader has all that both have
+ * sent. So if the other leaves, this one builds the whole share, and repeats only the present step.
+ */
+final class Range implements AutoCloseable {
+  private final BankRound round;
+  private final BooleanSupplier isDeserted;
+  private final Shelf shelf;
+  private final Shares.@Nullable Folder standing;
+  private Team team;
+  private @Nullable Share share;
+
+  /** It outlasts a share, since every team numbers the vertices alike. */
+  private @Nullable Aside<RowMap> hearing;
+
+  private volatile @Nullable RowMap map;
+
+  Range(
+      BankRound round,
+      Team team,
+      BooleanSupplier isDeserted,
+      Shelf shelf,
+      Shares.@Nullable Folder standing) {
+    this.round = round;
+    this.team = team;
+    this.isDeserted = isDeserted;
+    this.shelf = shelf;
+    this.standing = standing;
+  }
+
+  /** The first two steps. */
+  void upload() {
+    Rates rates = step(this::rates);
+    var _ =
+        step(built -> {
+          Sparsifying.upload(built, rates, post(), round.progress());
+          return true;
+        });
+  }
+
+  /** A speaker in this process is waited for, so that its heap is free before the sampler's peak. */
+  private Rates rates(Share built) {
+    if (shelf instanceof HeapShelf) {
+      round.progress().stage("align");
+      var _ = Objects.requireNonNull(hearing).await();
+      SpareMemory.OF_PROCESS.reclaimHeap();
+    }
+    return Sparsifying.rates(built, round.brief().greeting(), post(), round.progress());
+  }
+
+  /** The work of the last. The result is present at the first range. */
+  Optional<BankResult> conclude(Share built) {
+    return new Closing(built, post(), round.voters(), round.progress(), round.brief()).run();
+  }
+
+  <T> T step(Function<Share, T> work) {
+    while (true) {
+      try {
+        SpareMemory.OF_PROCESS.reclaimHeap();
+        if (share == null) share = build();
+        T result = work.apply(share);
+        if (team.size() > 1) {
+          round.courier().flush();
+          var _ = team.exchange(new byte[team.size()][0]);
+        }
+        return result;
+      } catch (RuntimeException e) {
+        if (team.size() == 1 || !isDeserted.getAsBoolean()) throw e;
+        LoggerFactory.getLogger(Range.class).info("the other range has left, so this one does all");
+        dropShare();
+        team = Team.SOLO;
+      }
+    }
+  }
+
+  private Share build() {
+    Brief brief = round.brief();
+    RoundSpec spec = round.spec();
+    Voters voters = round.voters();
+    long ids = brief.accounts();
+    round.progress().expect(ShareMemory.guess(ids, ShareMemory.USUAL_PAIRS_AN_ID * ids).peakBytes());
+    Brief.LaidOut laidOut = brief.layout();
+    LedgerSource.Bank bank =
+        new LedgerSource.Bank(
+            spec.numbers(),
+            round.bank(),
+            brief.accounts(),
+            laidOut == null ? 0 : laidOut.numbering(),
+            Greeting.keyFor("layout", brief.greeting().key(), spec.round()));
+    return Shares.build(
+        team,
+        new LedgerSource(bank, spec.weights(), voters, voters::namePage),
+        laidOut == null ? null : Layout.decode(laidOut.files(), voters::file),
+        standing,
+        this::numbered,
+        round.progress());
+  }
+
+  private void numbered(int[] vertexOfId, long[] live, int[] pieceStarts, int vertices) {
+    if (hearing != null) return;
+    Numbers numbers = new Numbers(vertexOfId, live, pieceStarts, vertices);
+    hearing = new Aside<>("seats", () -> hear(numbers));
+  }
+
+  private RowMap hear(Numbers numbers) {
+    try (var _ = round.progress().span("seats")) {
+      RowMap heard = RowMap.hear(shelf, numbers, round.voters());
+      map = heard;
+      return heard;
+    }
+  }
+
+  private Post post() {
+    return new Post(
+        round.spec(), round.bank(), team, round.courier(), Objects.requireNonNull(hearing)::await);
+  }
+
+  private void dropShare() {
+    if (share != null) share.close();
+    share = null;
+  }
+
+  @Override
+  public void close() {
+    if (hearing != null) hearing.stop();
+    RowMap heard = map;
+    if (heard != null) heard.close();
+    dropShare();
+  }
+}
