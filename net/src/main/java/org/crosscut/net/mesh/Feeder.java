@@ -81,6 +81,8 @@ final class Feeder {
         Channel open = connect();
         for (SentLog.Entry entry; open != null && (entry = takeOrRest(open)) != null; ) {
           open.post(Mesh.MESSAGE, address + ' ' + entry.label().encode(), log.read(entry.body()));
+          boolean isLast = log.entry(receiver.rank(), entry.label().number() + 1) == null;
+          if (isLast && log.isWorthRewinding()) log.rewind(arrived(open));
         }
         return;
       } catch (RpcException | CompletionException | Broken e) {
@@ -101,14 +103,18 @@ final class Feeder {
       fresh = rpc.lease(receiver.node());
       channel = fresh;
     }
-    byte[] question = (address + ' ' + sender).getBytes(UTF_8);
-    int held = new ByteReader(fresh.call(Mesh.RESUME, question).join()).readVarInt();
+    int held = arrived(fresh);
     synchronized (this) {
       next = held;
     }
     // What was written last may have been lost with the connection.
     fresh.onBreak(_ -> wake());
     return fresh;
+  }
+
+  private int arrived(Channel open) {
+    byte[] question = (address + ' ' + sender).getBytes(UTF_8);
+    return new ByteReader(open.call(Mesh.RESUME, question).join()).readVarInt();
   }
 
   private synchronized SentLog.@Nullable Entry takeOrRest(Channel open) throws Broken {

@@ -27,6 +27,9 @@ public final class Mesh {
   /** Seats hear of their team at different moments, so the first to send waits for the last. */
   private static final long JOIN_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A pair's nodes hold a log. Their collectors would copy all that waits, in one pause. */
+  private static final long PAIR_UNREAD_BYTES = 16 << 20;
+
   private final Rpc rpc;
   private final Path folder;
   private final long floorBytes;
@@ -57,14 +60,26 @@ public final class Mesh {
    *
    * @param team has no space, is the same at every seat, and was never used before
    */
-  public synchronized MeshWires join(String team, int ranks, Seat seat) {
+  public MeshWires join(String team, int ranks, Seat seat) {
+    return join(team, ranks, seat, true);
+  }
+
+  /**
+   * The same for a seat that sends to one other, which is never replayed. Its log is only a buffer,
+   * which is used again before the system would write it out.
+   */
+  public MeshWires joinPair(String team, int ranks, Seat seat) {
+    return join(team, ranks, seat, false);
+  }
+
+  private synchronized MeshWires join(String team, int ranks, Seat seat, boolean replays) {
     String address = address(team, seat);
-    Mailbox mailbox = new Mailbox(ranks, unreadBytes);
+    Mailbox mailbox = new Mailbox(ranks, replays ? unreadBytes : Math.min(unreadBytes, PAIR_UNREAD_BYTES));
     if (mailboxes.putIfAbsent(address, mailbox) != null) {
       throw new Aborted(rpc.self() + " has already taken seat " + address);
     }
     notifyAll();
-    SentLog log = new SentLog(seat.rank(), ranks, folder, floorBytes);
+    SentLog log = new SentLog(seat.rank(), ranks, folder, floorBytes, replays);
     return new MeshWires(
         rpc, team, seat, ranks, log, mailbox, () -> mailboxes.remove(address, mailbox));
   }

@@ -27,6 +27,8 @@ final class SentLog implements AutoCloseable {
 
   private static final long BYTES_BETWEEN_DISK_CHECKS = 32 << 20;
 
+  private static final long BYTES_WORTH_REWINDING = 8 << 20;
+
   /** One message. */
   record Entry(Label label, Body body) {}
 
@@ -54,6 +56,7 @@ final class SentLog implements AutoCloseable {
   private final int rank;
   private final Path folder;
   private final long floorBytes;
+  private final boolean replays;
   private final List<List<Entry>> byReceiver;
 
   /** Apart from the lists' own lock, so that a slow disk does not hold up a report. */
@@ -62,12 +65,13 @@ final class SentLog implements AutoCloseable {
   private volatile @Nullable Long writingSinceNanos;
   private @Nullable RandomAccessFile file;
   private @Nullable Body last;
-  private long fileBytes;
+  private volatile long fileBytes;
   private long checkedUpToBytes;
   private boolean writable = true;
 
   /** Writes nothing while the folder's disk has less than {@code floorBytes} free. */
-  SentLog(int rank, int ranks, Path folder, long floorBytes) {
+  SentLog(int rank, int ranks, Path folder, long floorBytes, boolean replays) {
+    this.replays = replays;
     this.rank = rank;
     this.folder = folder;
     this.floorBytes = floorBytes;
@@ -76,18 +80,30 @@ final class SentLog implements AutoCloseable {
 
   void append(int to, Wires.Message message) {
     byte[] bytes = message.body();
-    Body body;
     synchronized (disk) {
-      body = last != null && last.cached.refersTo(bytes) ? last : store(bytes);
+      Body body = last != null && last.cached.refersTo(bytes) ? last : store(bytes);
       last = body;
       if (body.offset < 0) {
         body.held = bytes;
         body.unsent++;
       }
+      synchronized (this) {
+        Label label = newest(to).next(rank, to, message.step(), body.checksum);
+        byReceiver.get(to).add(new Entry(label, body));
+      }
     }
-    synchronized (this) {
-      Label label = newest(to).next(rank, to, message.step(), body.checksum);
-      byReceiver.get(to).add(new Entry(label, body));
+  }
+
+  boolean isWorthRewinding() {
+    return !replays && fileBytes >= BYTES_WORTH_REWINDING;
+  }
+
+  /** Writes from the file's start again, if so many messages have arrived and they are all. */
+  void rewind(int arrived) {
+    synchronized (disk) {
+      if (counts().stream().mapToInt(count -> count).sum() > arrived) return;
+      fileBytes = 0;
+      last = null;
     }
   }
 
@@ -170,7 +186,7 @@ final class SentLog implements AutoCloseable {
     for (long at = 0; at < bytes.length; at += CHUNK_BYTES) {
       file.write(bytes, (int) at, (int) Math.min(CHUNK_BYTES, bytes.length - at));
     }
-    fileBytes += bytes.length;
+    fileBytes = offset + bytes.length;
     return offset;
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.net.mesh;
 
+import java.util.SplittableRandom;
 import static org.crosscut.net.TestNetwork.randomBytes;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -83,6 +84,33 @@ class MeshTest {
     run("a", spare, 30).join();
     waiting.forEach(CompletableFuture::join);
     assertEquals(0, all.get(0).balance() + spare.balance() + all.get(2).balance());
+  }
+
+  @Test
+  void aPairUsesItsBufferAgainAndHearsWhenTheOtherHasLeft() {
+    MeshWires sender = meshes.get(0).joinPair("a", 2, A);
+    MeshWires receiver = meshes.get(1).joinPair("a", 2, B);
+    Stream.of(sender, receiver).forEach(wires -> wires.reseat(List.of(A, B)));
+    for (int burst = 0; burst < 4; burst++) {
+      for (int piece = 0; piece < 12; piece++) sender.send(1, new Message(0, piece(burst, piece)));
+      // The buffer must now be read from the disk.
+      System.gc();
+      for (int piece = 0; piece < 12; piece++) {
+        assertArrayEquals(piece(burst, piece), receiver.receive(0).body());
+      }
+    }
+    CompletableFuture<Message> waiting =
+        CompletableFuture.supplyAsync(() -> receiver.receive(0), Threads.POOL);
+    receiver.reseat(List.of(B));
+    assertEquals(MeshWires.LEFT, waiting.join());
+    sender.send(1, new Message(0, piece(0, 0)));
+    assertEquals(MeshWires.LEFT, receiver.receive(0));
+  }
+
+  private static byte[] piece(int burst, int number) {
+    byte[] body = new byte[1 << 20];
+    new SplittableRandom(100L * burst + number).nextBytes(body);
+    return body;
   }
 
   @Test

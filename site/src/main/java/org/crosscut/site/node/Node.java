@@ -243,9 +243,9 @@ public final class Node implements AutoCloseable {
     chosen.complete(null);
   }
 
-  /** Whether this site's rounds may be shared among several nodes. */
+  /** Whether this site's rounds may run on several ranks with one program. */
   public boolean sharesRounds() {
-    return !config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1;
+    return config.hub().isPresent() && (!config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1);
   }
 
   /** Whether another voter of this site runs on this one's machine. */

@@ -65,7 +65,7 @@ final class RankRun {
     this.node = node;
     this.plan = plan;
     this.seat = seat;
-    wires = node.mesh().join(plan.team(), plan.ranks(), seat);
+    wires = plan.hasSpeaker() ? node.mesh().joinPair(plan.team(), plan.ranks(), seat) : node.mesh().join(plan.team(), plan.ranks(), seat);
 
     liaison =
         new Liaison(
