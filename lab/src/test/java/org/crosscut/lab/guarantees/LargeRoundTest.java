@@ -89,13 +89,11 @@ class LargeRoundTest {
     scene.cluster().awaitHealthy(PATIENCE);
   }
 
-  /**
-   * No team is left to inherit, and no worker is spare. The next has the same size all the same.
-   */
+  /** The worker is a range, so no team is left to inherit, and the next is smaller. */
   @Test
   void aWorkerLostWithItsLeaderChangesNoUploadAndTheHubDoesNotSolveAgain() {
     String leader = scene.leaderOf("bank0").node();
-    String worker = workers("bank0").getFirst();
+    String worker = workers("bank0").getLast();
     List<Long> before = Stream.of("bank1", "hub").map(LargeRoundTest::runsBegun).toList();
     long round = startAndHoldAt("hub", "labels");
     try {

@@ -40,7 +40,7 @@ class WorkersTest {
   /** A round's stage for each site. */
   private static final List<List<String>> STAGES =
       List.of(
-          List.of("build", "sample", "regions"),
+          List.of("read", "sample", "regions"),
           List.of("names", "label table", "labels"),
           List.of("resistances", "solve at hub", "refine at banks"),
           List.of("measure", "refine", "score"),
