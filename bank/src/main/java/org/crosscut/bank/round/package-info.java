@@ -1,7 +1,8 @@
 /**
- * A bank's side of a round, with no socket. {@link org.crosscut.bank.round.BankRound} is the one
- * program that every rank runs. It is given a {@link org.crosscut.bank.round.Brief}, reads and
- * stores through {@link org.crosscut.bank.round.Voters}, and ends in a {@link
+ * A bank's side of a round, with no socket. {@link org.crosscut.bank.round.BankRound} has what each
+ * seat runs: the speaker, a {@code Range}, or both. They meet at a {@link
+ * org.crosscut.bank.round.Shelf}. Each is given a {@link org.crosscut.bank.round.Brief}, and reads
+ * and stores through {@link org.crosscut.bank.round.Voters}. The round ends in a {@link
  * org.crosscut.bank.round.BankResult}. Its stages are the packages:
  *
  * <ol>
