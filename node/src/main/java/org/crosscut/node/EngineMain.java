@@ -1,6 +1,5 @@
 package org.crosscut.node;
 
-import org.crosscut.site.engine.Rank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,11 +10,15 @@ import org.crosscut.hub.node.HubNode;
 import org.crosscut.node.inprocess.Rehearsal;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.engine.Computation;
+import org.crosscut.site.engine.Rank;
 import org.crosscut.site.engine.Ranks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Where an engine's process begins: {@code EngineMain [BANK [STANDING]]}. Only a bank's voter has that folder. */
+/**
+ * Where an engine's process begins: {@code EngineMain [BANK [STANDING]]}. Only a bank's voter has
+ * that folder.
+ */
 public final class EngineMain {
   private EngineMain() {}
 
@@ -24,7 +27,10 @@ public final class EngineMain {
     Errors.endProcessWith(_ -> Runtime.getRuntime().halt(1));
     offerToDieFirst();
     try {
-      Ranks.serve(new Program(arguments.length == 0 ? null : arguments[0], arguments.length < 2 ? null : Path.of(arguments[1])));
+      Ranks.serve(
+          new Program(
+              arguments.length == 0 ? null : arguments[0],
+              arguments.length < 2 ? null : Path.of(arguments[1])));
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);

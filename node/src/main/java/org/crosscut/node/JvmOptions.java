@@ -1,6 +1,5 @@
 package org.crosscut.node;
 
-import org.crosscut.bank.node.BankNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.crosscut.bank.node.BankNode;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.engine.Engine;
 import org.crosscut.site.node.Node;
@@ -110,7 +110,8 @@ public final class JvmOptions {
         List.of("-cp", System.getProperty("java.class.path"), EngineMain.class.getName()));
     if (config.hub().isEmpty()) {
       command.add(config.site());
-      if (config.self().voter()) command.add(Path.of(config.data(), BankNode.STANDING_FOLDER).toString());
+      if (config.self().voter())
+        command.add(Path.of(config.data(), BankNode.STANDING_FOLDER).toString());
     }
     return new Engine.Launch(command, heapMib << 20, scratch);
   }

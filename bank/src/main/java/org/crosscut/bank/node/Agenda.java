@@ -3,8 +3,8 @@ package org.crosscut.bank.node;
 import org.crosscut.ledger.Pin;
 
 /**
- * Says when a voter should make a layout or prepare a district. It is a pure machine: time, and
- * all that is known, are arguments. Nothing that it says can change a round's result.
+ * Says when a voter should make a layout or prepare a district. It is a pure machine: time, and all
+ * that is known, are arguments. Nothing that it says can change a round's result.
  */
 final class Agenda {
   /** For this long the ledger must have grown no faster than under a feed. */

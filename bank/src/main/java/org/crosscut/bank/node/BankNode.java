@@ -1,15 +1,12 @@
 package org.crosscut.bank.node;
 
-import org.jspecify.annotations.Nullable;
-import org.crosscut.site.engine.Part;
-import org.crosscut.bank.standing.Standing;
-import org.crosscut.site.engine.Rank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.standing.Standing;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Intake;
@@ -20,6 +17,8 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.backup.MarkBook;
 import org.crosscut.site.engine.Computation;
 import org.crosscut.site.engine.Engine;
+import org.crosscut.site.engine.Part;
+import org.crosscut.site.engine.Rank;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
 import org.crosscut.site.http.ServedClusterings;
@@ -28,6 +27,7 @@ import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
 import org.crosscut.site.timeline.Informant;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a node of a bank. */
 public final class BankNode {

@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.bank.round.build.Layout;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -22,6 +21,7 @@ import org.crosscut.bank.flows.FlowBrief;
 import org.crosscut.bank.flows.FlowFile;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
@@ -324,7 +324,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     }
     boolean whole =
         state.latest().stream().flatMap(c -> c.files().names()).allMatch(voter.files()::holds)
-        && layoutFiles(state).stream().allMatch(voter.files()::holds);
+            && layoutFiles(state).stream().allMatch(voter.files()::holds);
     if (briefed == null
         || briefed.attempt.round() != spec.round()
         || (!whole && !briefed.attempt.equals(state.attempt()))) {
@@ -418,9 +418,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             ? result.flows()
             : pastFlows(voter).map(past -> voter.files().put(past.file().encode())).orElse(null);
     return new Participant.Result(
-        cut(voter, spec),
-        voter
-            .store(null, result.labelIndex(), parts, audit)
-            .withFlows(flows));
+        cut(voter, spec), voter.store(null, result.labelIndex(), parts, audit).withFlows(flows));
   }
 }

@@ -10,9 +10,9 @@ import org.crosscut.bank.round.build.LedgerSource;
 import org.crosscut.bank.standing.Standing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Unavailable;
+import org.crosscut.base.Weighting;
 import org.crosscut.base.files.SpareMemory;
 import org.crosscut.ledger.Pin;
-import org.crosscut.base.Weighting;
 import org.crosscut.site.engine.Rank;
 
 /**
@@ -60,7 +60,8 @@ record Chore(
   private boolean prepare(LedgerSource source, VoterCalls settled, Rank.Voters own)
       throws IOException {
     Layout known = Layout.decode(layout, settled::file);
-    if (!hasLeaving) return Standing.prepare(Path.of(folder), known, district, mark, source).isPresent();
+    if (!hasLeaving)
+      return Standing.prepare(Path.of(folder), known, district, mark, source).isPresent();
     try (VoterCalls leaving = new VoterCalls(own, pin - 1)) {
       return Standing.prepare(Path.of(folder), known, district, mark, source, leaving).isPresent();
     }

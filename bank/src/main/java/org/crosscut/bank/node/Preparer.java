@@ -26,12 +26,12 @@ import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Pin;
 import org.crosscut.net.socket.Threads;
-import org.crosscut.base.files.ContentName;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
@@ -173,7 +173,9 @@ final class Preparer {
     Agenda.Fit fit = fit();
     if (agenda.wantsLayout(fit, node.sharesMachine() ? 0 : place, nowMillis)) {
       layOut();
-    } else if (layout != null && fit != Agenda.Fit.USELESS && !node.leavesRoundsToWorkers(wanted == 1 ? 1 : BankRole.SEATS)) {
+    } else if (layout != null
+        && fit != Agenda.Fit.USELESS
+        && !node.leavesRoundsToWorkers(wanted == 1 ? 1 : BankRole.SEATS)) {
       String lack = "";
       // The ranges are the first followers, in this order.
       for (int turn = 0; turn < wanted; turn++) {
@@ -184,8 +186,8 @@ final class Preparer {
         } else if (!districts.hasRoomToPrepare(layout, turn == 0)) {
           if (stands == null) lack = "too little disk for more";
         } else if ((stands == null
-                || agenda.wantsRefresh(
-                    stands.postings(), rows, nowMillis - stands.sinceMillis(), nowMillis))) {
+            || agenda.wantsRefresh(
+                stands.postings(), rows, nowMillis - stands.sinceMillis(), nowMillis))) {
           prepare(layout, district);
           return;
         }
@@ -253,7 +255,8 @@ final class Preparer {
   private void prepare(Layout on, int district) throws IOException {
     activity = "preparing district " + district;
     Files.createDirectories(districts.folder());
-    isOutgrown = !run(DISTRICT, Objects.requireNonNull(logged).files(), district, districts.folder());
+    isOutgrown =
+        !run(DISTRICT, Objects.requireNonNull(logged).files(), district, districts.folder());
     if (isOutgrown) {
       agenda.failed(Node.monotonicMillis());
     } else {

@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.site.engine.Rank;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.concurrent.Semaphore;
@@ -14,6 +13,7 @@ import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.net.rpc.BulkCall;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.site.engine.Rank;
 import org.crosscut.site.node.Node;
 
 /**

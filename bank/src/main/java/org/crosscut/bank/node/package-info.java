@@ -4,8 +4,8 @@
  * and store their labels by {@code VoterCalls}, which each voter's {@code VoterService} answers.
  * {@code Handover} stores the hub's outcome.
  *
- * <p>Between rounds the {@code Preparer} gives the engine each {@code Chore} that its {@code Agenda}
- * calls for, and keeps the {@code Districts}.
+ * <p>Between rounds the {@code Preparer} gives the engine each {@code Chore} that its {@code
+ * Agenda} calls for, and keeps the {@code Districts}.
  *
  * <p>{@code TransferRoutes} takes batches, and {@code SourceRoutes} their sources' profiles. {@code
  * LedgerMarks} compares the ledger with what the hub has witnessed under a {@code WatermarkSeal}.

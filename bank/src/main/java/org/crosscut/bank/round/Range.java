@@ -1,10 +1,10 @@
 package org.crosscut.bank.round;
 
-import org.crosscut.bank.align.Greeting;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.LedgerSource;
 import org.crosscut.bank.round.build.Share;
@@ -64,7 +64,9 @@ final class Range implements AutoCloseable {
         });
   }
 
-  /** A speaker in this process is waited for, so that its heap is free before the sampler's peak. */
+  /**
+   * A speaker in this process is waited for, so that its heap is free before the sampler's peak.
+   */
   private Rates rates(Share built) {
     if (shelf instanceof HeapShelf) {
       round.progress().stage("align");
@@ -104,7 +106,9 @@ final class Range implements AutoCloseable {
     RoundSpec spec = round.spec();
     Voters voters = round.voters();
     long ids = brief.accounts();
-    round.progress().expect(ShareMemory.guess(ids, ShareMemory.USUAL_PAIRS_AN_ID * ids).peakBytes());
+    round
+        .progress()
+        .expect(ShareMemory.guess(ids, ShareMemory.USUAL_PAIRS_AN_ID * ids).peakBytes());
     Brief.LaidOut laidOut = brief.layout();
     LedgerSource.Bank bank =
         new LedgerSource.Bank(

@@ -2,6 +2,7 @@ package org.crosscut.lab.guarantees;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -110,7 +111,8 @@ class DividedRoundTest {
     Predicate<String> isReady =
         node ->
             bank.status(node)
-                .filter(status -> status.leads() || "2 of 2 districts ready".equals(status.standing()))
+                .filter(
+                    status -> status.leads() || "2 of 2 districts ready".equals(status.standing()))
                 .isPresent();
     assertTrue(
         Tasks.await(PATIENCE, () -> VOTERS.stream().allMatch(isReady)),

@@ -1,6 +1,5 @@
 package org.crosscut.lab.guarantees;
 
-import org.crosscut.site.node.Node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,6 +19,7 @@ import org.crosscut.lab.faults.host.HostFaults;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,7 +63,11 @@ class WorkersTest {
   static void start(@TempDir Path folder) {
     hosts = new HostFaults(folder);
     Dataset dataset = Scene.payments(3000, 2);
-    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 1), hosts.jvmOption(), "-D" + Node.DIVIDED_PROPERTY + "=1");
+    scene =
+        new Scene(
+            ClusterSpec.of(dataset.bankNames(), 1),
+            hosts.jvmOption(),
+            "-D" + Node.DIVIDED_PROPERTY + "=1");
     cluster = scene.cluster();
     scene.ingest(dataset, 0);
     SITES.forEach(site -> cluster.addWorkers(site, RANKS + 1, Reporter.SILENT));

@@ -74,7 +74,8 @@ public final class Mesh {
 
   private synchronized MeshWires join(String team, int ranks, Seat seat, boolean replays) {
     String address = address(team, seat);
-    Mailbox mailbox = new Mailbox(ranks, replays ? unreadBytes : Math.min(unreadBytes, PAIR_UNREAD_BYTES));
+    Mailbox mailbox =
+        new Mailbox(ranks, replays ? unreadBytes : Math.min(unreadBytes, PAIR_UNREAD_BYTES));
     if (mailboxes.putIfAbsent(address, mailbox) != null) {
       throw new Aborted(rpc.self() + " has already taken seat " + address);
     }

@@ -1,7 +1,5 @@
 package org.crosscut.node.inprocess;
 
-import java.util.function.Consumer;
-import org.crosscut.base.Aside;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -15,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -25,6 +24,7 @@ import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.names.AuditPseudonyms;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Thrown;
 import org.crosscut.bsp.LocalTeams;
@@ -67,10 +67,7 @@ public final class InProcessRound {
    * @param flows its part of the listed flows
    */
   public record BankFiles(
-      List<byte[]> labelTable,
-      List<byte[]> auditParts,
-      RoundInput input,
-      FlowFile flows) {
+      List<byte[]> labelTable, List<byte[]> auditParts, RoundInput input, FlowFile flows) {
     /** As an audited bank serves them. */
     public byte[] pseudonymsCsv() {
       ByteArrayOutputStream csv = new ByteArrayOutputStream();
@@ -143,7 +140,7 @@ public final class InProcessRound {
                   }
                   return true;
                 } catch (RuntimeException | Error e) {
-fail.accept(e);
+                  fail.accept(e);
                   return false;
                 }
               });
@@ -174,7 +171,12 @@ fail.accept(e);
     node.run(team, courier, previousOutcome, Instant.EPOCH, stages).ifPresent(result::set);
   }
 
-  private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results, Consumer<Throwable> fail) {
+  private void runBank(
+      int bank,
+      Team team,
+      Courier courier,
+      Map<Integer, BankFiles> results,
+      Consumer<Throwable> fail) {
     Snapshot snapshot = snapshots.get(bank);
     // Nothing here is private, and a fixed secret lets a failing round be run again.
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
@@ -200,8 +202,7 @@ fail.accept(e);
     List<String> watched = watchlists.apply(bank);
     FlowBrief flows = watched == null ? null : FlowBrief.of(spec, snapshot, secret, past, watched);
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    BankRound round =
-        new BankRound(spec, bank, brief.withFlows(flows), courier, voters, stages);
+    BankRound round = new BankRound(spec, bank, brief.withFlows(flows), courier, voters, stages);
     if (team.rank() > 0) {
       round.runRange(team, () -> false, null);
     } else {
@@ -217,14 +218,14 @@ fail.accept(e);
           try {
             return round.speak();
           } catch (RuntimeException | Error e) {
-fail.accept(e);
+            fail.accept(e);
             throw e;
           }
         };
     try (Aside<BankResult> speaker = new Aside<>("speaker", speaking)) {
       round.runRange(ranges, () -> false, null);
       return speaker.await();
-}
+    }
   }
 
   private BankFiles files(BankResult result, RoundInput input, FlowFile past) {

@@ -1,6 +1,5 @@
 package org.crosscut.site.node;
 
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
@@ -46,8 +46,8 @@ public final class Node implements AutoCloseable {
 
   /**
    * Set on a node that will run just one round, and soon, as {@code run} does. Its engine starts at
-   * once and neither rehearses nor prepares, which would cost more than it saves that round. It is off because a
-   * lasting node has idle time for it (journal/engine.md).
+   * once and neither rehearses nor prepares, which would cost more than it saves that round. It is
+   * off because a lasting node has idle time for it (journal/engine.md).
    */
   public static final String ONE_ROUND_PROPERTY = "crosscut.oneRound";
 
@@ -245,7 +245,8 @@ public final class Node implements AutoCloseable {
 
   /** Whether this site's rounds may run on several ranks with one program. */
   public boolean sharesRounds() {
-    return config.hub().isPresent() && (!config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1);
+    return config.hub().isPresent()
+        && (!config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1);
   }
 
   /** Whether another voter of this site runs on this one's machine. */

@@ -65,7 +65,10 @@ final class RankRun {
     this.node = node;
     this.plan = plan;
     this.seat = seat;
-    wires = plan.hasSpeaker() ? node.mesh().joinPair(plan.team(), plan.ranks(), seat) : node.mesh().join(plan.team(), plan.ranks(), seat);
+    wires =
+        plan.hasSpeaker()
+            ? node.mesh().joinPair(plan.team(), plan.ranks(), seat)
+            : node.mesh().join(plan.team(), plan.ranks(), seat);
 
     liaison =
         new Liaison(

@@ -14,7 +14,8 @@
  *       {@code Lease}.
  *   <li>The leader adds a {@link org.crosscut.site.node.Tenure}, which runs the decider, keeps in
  *       touch with its {@link org.crosscut.site.node.Crew}, and follows each attempt as a {@link
- *       org.crosscut.site.node.Job}, which serves its ranks at a {@code TeamDesk}, and keeps their {@code HomeMail}.
+ *       org.crosscut.site.node.Job}, which serves its ranks at a {@code TeamDesk}, and keeps their
+ *       {@code HomeMail}.
  *   <li>The leader's {@code Roll} calls every node. {@code Staffing} gives what it hears to the
  *       machines of {@code site.team}, which pick a team and keep its ranks running.
  *   <li>In a large round {@code Porterage} has the hub's followers carry uploads, which ranks fetch
