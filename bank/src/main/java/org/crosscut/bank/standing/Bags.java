@@ -92,19 +92,13 @@ final class Bags implements AutoCloseable {
     /** Ascending, and then the largest long. */
     long[] keys = {};
 
+    // The words after each key.
+    long[] seconds = {};
+    long[] thirds = {};
+
     private long[] records = {};
     private int[] order = {};
-    private long[] spareKeys = {};
     private int[] spareOrder = {};
-
-    /** The words after the key of the record at a place. */
-    long second(int place) {
-      return records[order[place] * width + 1];
-    }
-
-    long third(int place) {
-      return records[order[place] * width + 2];
-    }
 
     /** Empties a bag, once all fillers are flushed. */
     void take(int number) {
@@ -119,15 +113,18 @@ final class Bags implements AutoCloseable {
       }
       System.arraycopy(bag.last, 0, records, bag.pages.size() * page, bag.words);
       sort();
+      gather(size, records, width, 1, order, seconds);
+      if (width > 2) gather(size, records, width, 2, order, thirds);
       keys[size] = Long.MAX_VALUE;
     }
 
     private void makeRoom(int count) {
       // The old arrays may go first.
-      records = keys = spareKeys = new long[0];
+      records = keys = seconds = new long[0];
       records = new long[Math.multiplyExact(count, width)];
       keys = new long[count];
-      spareKeys = new long[count];
+      seconds = new long[count];
+      thirds = new long[width > 2 ? count : 0];
       order = new int[count];
       spareOrder = new int[count];
     }
@@ -143,15 +140,22 @@ final class Bags implements AutoCloseable {
       while (varying != 0) {
         int shift = Long.numberOfTrailingZeros(varying);
         varying &= ~((1L << DIGIT_BITS) - 1 << shift);
-        deal(size, keys, order, shift, spareKeys, spareOrder);
-        long[] dealtKeys = spareKeys;
+        deal(size, keys, order, shift, seconds, spareOrder);
+        long[] dealtKeys = seconds;
         int[] dealtOrder = spareOrder;
-        spareKeys = keys;
+        seconds = keys;
         spareOrder = order;
         keys = dealtKeys;
         order = dealtOrder;
       }
     }
+  }
+
+  /** In a loop of its own, the cache's misses overlap. */
+  private static void gather(
+      int size, long[] records, int width, int word, int[] order, long[] into) {
+    Hoist.arrays(records, order, into);
+    for (int i = 0; i < size; i++) into[i] = records[order[i] * width + word];
   }
 
   private static void deal(int size, long[] keys, int[] order, int shift, long[] toKeys, int[] to) {

@@ -13,6 +13,7 @@ import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.base.Weighting;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.OrderedWriter;
@@ -31,7 +32,11 @@ final class Fold implements AutoCloseable {
   private static final int BAGS_OF_LOOSE = 1 << 5;
 
   /** A prepared district, and its way to the cut. */
-  record District(Path folder, Head head, Tail tail) {}
+  record District(Path folder, Head head, Tail tail) {
+    ByteReader read(String file) {
+      return Head.readPart(folder, head.stamp(), file);
+    }
+  }
 
   /** One bag's loose pairs with a positive sum, and the {@link SumWords} of those. */
   private record Totals(EdgeList pairs, LongArrayList sums) {}
@@ -61,10 +66,10 @@ final class Fold implements AutoCloseable {
       deal(district, before, district == districts.getFirst());
       if (before.hasDistrict(district.head.district())) {
         residue.add(
-            Residue.read(district.head.readPart(district.folder, Head.residueFile(weights))));
+            Residue.read(district.read(Head.residueFile(weights))));
       }
     }
-    Tiles tiles = admit();
+    Tiles tiles = admit(Unplaced.read(districts.getFirst().read(Unplaced.FILE)));
     if (ranges.rank() == 0) residue.add(outside);
     long[] live = Bits.below(tiles.vertices());
     Pool<Merger> mergers = new Pool<>(() -> new Merger(districts, tiles, live));
@@ -82,7 +87,7 @@ final class Fold implements AutoCloseable {
         part ->
             dealers.use(dealer -> {
               if (part < parts) district.tail.read(part, dealer);
-              else LooseSums.read(district.folder, district.head, part - parts, dealer);
+              else LooseSums.read(district.folder, district.head.stamp(), part - parts, dealer);
             }));
     dealers.all().forEach(Dealer::flush);
   }
@@ -109,11 +114,11 @@ final class Fold implements AutoCloseable {
   }
 
   /** Gives the newcomers vertices, and deals their pairs. Returns the tiles with theirs. */
-  private Tiles admit() {
+  private Tiles admit(Unplaced unplaced) {
     Pool<Bags.Sorted> sorters = new Pool<>(() -> loose.new Sorted());
     List<Totals> totals =
         Parallel.map(BAGS_OF_LOOSE, bag -> sorters.lend(sorted -> total(bag, sorted)));
-    var _ = places.admit(totals.stream().map(Totals::pairs).toList());
+    var _ = places.admit(totals.stream().map(Totals::pairs).toList(), unplaced::holder);
     Tiles tiles = places.tiles(ranges);
     Pool<Dealer> dealers = new Pool<>(() -> new OfNewcomers(tiles));
     Parallel.forEach(totals.size(), bag -> dealers.use(dealer -> deal(totals.get(bag), dealer)));
@@ -130,7 +135,7 @@ final class Fold implements AutoCloseable {
       long ids = sorted.keys[at];
       long count = 0;
       for (sum.set(0, 0); sorted.keys[at] == ids; at++) {
-        count += words.unpack(sorted.second(at), part);
+        count += words.unpack(sorted.seconds[at], part);
         sum.add(part);
       }
       if (sum.signum() > 0) {

@@ -9,11 +9,13 @@ import java.util.List;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.build.ShareSource;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.bsp.Team;
 
 /**
  * What a district's folder holds, and for which cuts.
@@ -24,12 +26,12 @@ import org.crosscut.base.codec.FormatException;
  * Other = Envelope("crosscut.standing-part", 1, stamp:u64 name:string byte*)
  * </pre>
  *
- * <p>The other files are the {@link LooseSums}, and for each weighting the {@link Residue} of the
+ * <p>The other files are a copy of the layout's, the {@link LooseSums}, the {@link Unplaced}, and for each weighting the {@link Residue} of the
  * tiles' sums whose payers are in this district.
  *
  * @param stamp random, and in every file of the folder
  * @param mark the pin's
- * @param tileBytes by tile of the layout
+ * @param tileBytes by tile of the layout; empty if too many sums were wide
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Head(
@@ -45,6 +47,7 @@ record Head(
   private static final String FORMAT = "crosscut.standing";
   private static final String PART = "crosscut.standing-part";
   private static final String FILE = "head";
+  private static final String LAYOUT = "layout-";
 
   static Path folderOf(Path standing, int district) {
     return standing.resolve("district-" + district);
@@ -61,6 +64,7 @@ record Head(
   boolean serves(int itsDistrict, Layout itsLayout, ShareSource cut) {
     return district == itsDistrict
         && layout == itsLayout.name()
+        && tileBytes.length == itsLayout.tiles(Team.SOLO).count()
         && numbering == cut.numbering()
         && members.equals(cut.members());
   }
@@ -87,12 +91,25 @@ record Head(
         in.readLongs());
   }
 
-  static void writePart(Path folder, long stamp, String name, ByteWriter content) {
+  static void writePart(Path folder, long stamp, String name, byte[] content) {
     byte[] label = new ByteWriter().writeLong(stamp).writeString(name).toArray();
-    write(folder.resolve(name), Envelope.seal(PART, 1, label, content.toArray()));
+    write(folder.resolve(name), Envelope.seal(PART, 1, label, content));
   }
 
-  ByteReader readPart(Path folder, String name) {
+  /** A round then needs none of its half a gigabyte from the voters. */
+  static Layout copyLayout(Layout layout, Path folder, long stamp) {
+    Parallel.forEach(layout.files(), i -> writePart(folder, stamp, LAYOUT + i, layout.file(i)));
+    return layoutIn(folder, stamp);
+  }
+
+  static Layout layoutIn(Path folder, long stamp) {
+    return new Layout(file -> {
+      ByteReader in = readPart(folder, stamp, LAYOUT + file);
+      return in.readRaw(in.remaining());
+    });
+  }
+
+  static ByteReader readPart(Path folder, long stamp, String name) {
     ByteReader in = Envelope.read(PART, 1, bytesOf(folder.resolve(name)));
     if (in.readLong() != stamp || !in.readString().equals(name)) {
       throw new FormatException(folder.resolve(name) + " is of another preparation");

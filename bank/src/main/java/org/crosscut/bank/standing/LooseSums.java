@@ -41,12 +41,12 @@ final class LooseSums {
   }
 
   void flush() {
-    if (open.size() > 0) Head.writePart(folder, stamp, name(files.getAndIncrement()), open);
+    if (open.size() > 0) Head.writePart(folder, stamp, name(files.getAndIncrement()), open.toArray());
     open.clear();
   }
 
-  static void read(Path folder, Head head, int file, Tail.Visitor visitor) {
-    ByteReader in = head.readPart(folder, name(file));
+  static void read(Path folder, long stamp, int file, Tail.Visitor visitor) {
+    ByteReader in = Head.readPart(folder, stamp, name(file));
     for (Decimal sum = new Decimal(); in.remaining() > 0; ) {
       int payer = in.readInt();
       int payee = in.readInt();

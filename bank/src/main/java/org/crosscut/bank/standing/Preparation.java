@@ -1,6 +1,7 @@
 package org.crosscut.bank.standing;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,67 +28,91 @@ final class Preparation {
   /** A new layout is due once the newcomers take this part of its room. */
   private static final double WORN_FROM = 0.5;
 
+  /** Each takes 100 bytes of heap, here and in a fold. */
+  private static final int PAIRS_A_WIDE_ONE = 50;
+
+  /** Each takes 40 bytes of heap for every sum of a tile. */
+  private static final int MOST_SORTERS = 4;
+
   private final Layout layout;
   private final int district;
   private final LedgerSource settled;
   private final Path folder;
   private final Places places;
   private final Tiles tiles;
+  private final long mostWide;
   private final long stamp = ThreadLocalRandom.current().nextLong();
   private final SumWords words = new SumWords();
   private final AtomicInteger looseFiles = new AtomicInteger();
   private final AtomicLong loose = new AtomicLong();
+  private final AtomicLong wide = new AtomicLong();
 
   Preparation(Layout layout, int district, LedgerSource settled, Path folder) {
     this.layout = layout;
     this.district = district;
     this.settled = settled;
     this.folder = folder;
-    this.places = layout.open(settled);
+    this.places = Head.copyLayout(layout, folder, stamp).open(settled);
     this.tiles = places.tiles(Team.SOLO);
+    this.mostWide = layout.pairs() / PAIRS_A_WIDE_ONE;
   }
 
   /**
    * Writes the head last.
    *
-   * @throws Places.Outgrown if a round could not use the layout, or too many sums are wide
+   * @throws Places.Outgrown if a round could not use the layout
    */
   Head run(byte[] mark) {
     try (Bags byTile = new Bags(2)) {
       double room = read(byTile);
-      Pool<Writer> writers =
-          new Pool<>(() -> new Writer(byTile.new Sorted(), new TileFile(folder, stamp)));
-      List<TileFile.Size> sizes =
-          Parallel.map(tiles.count(), tile -> writers.lend(writer -> write(writer, tile)));
-      boolean isWorn =
-          room > WORN_FROM
-              || !layout.isCurrent(settled.numbering(), settled.members())
-              || layout.isWorn(
-                  district,
-                  sizes.stream().mapToLong(TileFile.Size::pairs).sum(),
-                  sizes.stream().mapToLong(TileFile.Size::inside).sum());
-      Head head =
-          new Head(
-              stamp,
-              district,
-              layout.name(),
-              settled.numbering(),
-              settled.members(),
-              mark,
-              isWorn,
-              looseFiles.get(),
-              sizes.stream().mapToLong(TileFile.Size::bytes).toArray());
-      head.write(folder);
-      return head;
+      List<TileFile.Size> sizes = write(byTile);
+      long pairs = sizes.stream().mapToLong(TileFile.Size::pairs).sum();
+      long inside = sizes.stream().mapToLong(TileFile.Size::inside).sum();
+      boolean isWorn = room > WORN_FROM || layout.isWorn(district, pairs, inside);
+      return finish(mark, isWorn, sizes.stream().mapToLong(TileFile.Size::bytes).toArray());
+    } catch (TooWide _) {
+      // Another layout would not help, so this counts as prepared.
+      return finish(mark, false, new long[0]);
     }
   }
 
-  private record Writer(Bags.Sorted sums, TileFile file) {}
+  private Head finish(byte[] mark, boolean isWorn, long[] tileBytes) {
+    Head head =
+        new Head(
+            stamp,
+            district,
+            layout.name(),
+            settled.numbering(),
+            settled.members(),
+            mark,
+            isWorn || !layout.isCurrent(settled.numbering(), settled.members()),
+            looseFiles.get(),
+            tileBytes);
+    head.write(folder);
+    return head;
+  }
 
-  private TileFile.Size write(Writer writer, int tile) {
-    if (tiles.districtOf(tile) != district) return new TileFile.Size(0, 0, 0);
-    writer.sums.take(tile);
-    return writer.file.write(tile, tiles.from(tile), tiles.to(tile), writer.sums);
+  /** So many sums are wide that reading the ledger is quicker than a fold. */
+  private static final class TooWide extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private List<TileFile.Size> write(Bags byTile) {
+    TileFile.Size[] sizes = new TileFile.Size[tiles.count()];
+    Arrays.fill(sizes, new TileFile.Size(0, 0, 0));
+    AtomicInteger next = new AtomicInteger();
+    Parallel.forEach(
+        MOST_SORTERS,
+        _ -> {
+          Bags.Sorted sums = byTile.new Sorted();
+          TileFile file = new TileFile(folder, stamp);
+          for (int tile; (tile = next.getAndIncrement()) < sizes.length; ) {
+            if (tiles.districtOf(tile) != district) continue;
+            sums.take(tile);
+            sizes[tile] = file.write(tile, tiles.from(tile), tiles.to(tile), sums);
+          }
+        });
+    return List.of(sizes);
   }
 
   /** Returns the part of the layout's room that newcomers take. */
@@ -107,9 +132,11 @@ final class Preparation {
       all.forEach(reader -> residue.add(reader.residues[weights.ordinal()]));
       ByteWriter out = new ByteWriter();
       residue.write(out);
-      Head.writePart(folder, stamp, Head.residueFile(weights), out);
+      Head.writePart(folder, stamp, Head.residueFile(weights), out.toArray());
     }
-    return places.admit(all.stream().map(reader -> reader.ofNewcomers).toList());
+    Unplaced unplaced = Unplaced.of(settled, places.vertexOfId());
+    Head.writePart(folder, stamp, Unplaced.FILE, unplaced.write().toArray());
+    return places.admit(all.stream().map(reader -> reader.ofNewcomers).toList(), unplaced::holder);
   }
 
   private final class Reader extends Dealer {
@@ -133,11 +160,11 @@ final class Preparation {
     void loose(long ids, long word) {
       long count = words.unpack(word, sum);
       if (sum.signum() == 0 && count == 0) return;
-      // Not all of them are positive, or lack a vertex.
-      if (loose.incrementAndGet() > 2 * places.mostLoose()) throw new Places.Outgrown();
       others.add(payer(ids), payee(ids), sum, count);
+      if (SumWords.isWide(word) && wide.incrementAndGet() > mostWide) throw new TooWide();
       int[] vertex = places.vertexOfId();
       if (sum.signum() > 0 && (vertex[payer(ids)] | vertex[payee(ids)]) < 0) {
+        if (loose.incrementAndGet() > places.mostLoose()) throw new Places.Outgrown();
         ofNewcomers.add(payer(ids), payee(ids), 1);
       }
     }

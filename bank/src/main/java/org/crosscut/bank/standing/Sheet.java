@@ -10,7 +10,7 @@ import org.crosscut.ledger.store.Decimal;
  * need. Both directions of a pair are on one sheet. One thread reuses it.
  *
  * <pre>
- * Sheet  = size:i32 firstHigh:i64 Column(low) Column(step) Column(units) Column(scale) Column(count)
+ * Sheet  = size:i32 firstHigh:i64 Column(step << 16 | low) Column(units) Column(scale) Column(count)
  * Column = least:i64 bits:u8 (value - least):bits{size}       from the lowest bit, to a whole byte
  * </pre>
  *
@@ -20,8 +20,8 @@ import org.crosscut.ledger.store.Decimal;
 final class Sheet {
   static final int MOST_SUMS = 1 << 11;
 
-  private static final int LOW_BITS = 16;
-  private static final int COLUMNS = 5;
+  private static final long HIGH = -1L << 16;
+  private static final int COLUMNS = 4;
   private static final int HEAD_BYTES = Integer.BYTES + Long.BYTES;
   private static final int COLUMN_HEAD_BYTES = Long.BYTES + 1;
 
@@ -47,12 +47,9 @@ final class Sheet {
    */
   int write(long[] words, byte[] into, int from) {
     Packed.INTS.set(into, from, size);
-    Packed.LONGS.set(into, from + Integer.BYTES, keys[0] >>> LOW_BITS);
-    for (int i = 0; i < size; i++) scratch[i] = (char) keys[i];
+    Packed.LONGS.set(into, from + Integer.BYTES, keys[0] & HIGH);
+    for (int i = 0; i < size; i++) scratch[i] = keys[i] - (keys[Math.max(0, i - 1)] & HIGH);
     int at = pack(scratch, into, from + HEAD_BYTES);
-    scratch[0] = 0;
-    for (int i = 1; i < size; i++) scratch[i] = (keys[i] >>> LOW_BITS) - (keys[i - 1] >>> LOW_BITS);
-    at = pack(scratch, into, at);
     for (int i = 0; i < size; i++) units[i] = SumWords.units(words[i]);
     for (int i = 0; i < size; i++) scratch[i] = SumWords.scale(words[i]);
     toOneScale(scratch);
@@ -105,20 +102,20 @@ final class Sheet {
   int read(byte[] source, int from) {
     bytes = source;
     size = (int) Packed.INTS.get(source, from);
-    int stepsAt = unpack(from + HEAD_BYTES, keys);
-    int unitsAt = unpack(stepsAt, scratch);
-    addHighs(size, (long) Packed.LONGS.get(source, from + Integer.BYTES), scratch, keys);
+    int unitsAt = unpack(from + HEAD_BYTES, keys);
+    addHighsInPlace(size, (long) Packed.LONGS.get(source, from + Integer.BYTES), keys);
     keys[size] = Long.MAX_VALUE;
     scalesAt = unpack(unitsAt, units);
     countsAt = end(scalesAt);
     return end(countsAt);
   }
 
-  private static void addHighs(int size, long high, long[] steps, long[] keys) {
-    Hoist.arrays(steps, keys);
+  private static void addHighsInPlace(int size, long high, long[] keys) {
+    Hoist.arrays(keys, keys);
     for (int i = 0; i < size; i++) {
-      high += steps[i];
-      keys[i] |= high << LOW_BITS;
+      long step = keys[i];
+      keys[i] = high + step;
+      high += step & HIGH;
     }
   }
 

@@ -121,8 +121,9 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
       return readInstead(e.toString());
     }
     progress.stage("fold");
-    Places places = layout.open(cut);
-    try (Fold fold = new Fold(ranges, places, cut.weights())) {
+    Fold.District first = districts.getFirst();
+    try (Fold fold =
+ new Fold(ranges, Head.layoutIn(first.folder(), first.head().stamp()).open(cut), cut.weights())) {
       return Optional.of(fold.run(districts));
     } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
       dropQuietly(districts);

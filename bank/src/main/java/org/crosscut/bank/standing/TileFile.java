@@ -67,7 +67,7 @@ final class TileFile {
         if (sums.keys[end] >> 1 == sums.keys[end - 1] >> 1) end--;
         sheet.size = end - first;
         System.arraycopy(sums.keys, first, sheet.keys, 0, sheet.size);
-        for (int i = 0; i < sheet.size; i++) words[i] = sums.second(first + i);
+        System.arraycopy(sums.seconds, first, words, 0, sheet.size);
         for (int i = 0; i < sheet.size; i++) {
           long order = sheet.keys[i] >> 1;
           if (SumWords.units(words[i]) <= 0 || order == last) continue;

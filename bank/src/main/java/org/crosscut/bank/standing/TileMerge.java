@@ -3,6 +3,7 @@ package org.crosscut.bank.standing;
 import org.crosscut.bank.round.build.Residue;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Weighting;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.OrderedWriter;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.ledger.store.Decimal;
@@ -26,7 +27,8 @@ final class TileMerge {
   // The directed pairs that wait to be written.
   private final long[] keys = new long[5 * Sheet.MOST_SUMS];
   private final float[] weight = new float[keys.length];
-  private final float[] joined = new float[keys.length];
+  private final int[] bits = new int[keys.length];
+  private final int[] repeats = new int[keys.length];
   private int size;
   private boolean hasZeros;
 
@@ -64,8 +66,7 @@ final class TileMerge {
         sum.set(sheet.units[place], sheet.scale(place));
         addPostings(sheet.count(place), ofSheet[place++]);
       } else {
-        sum.set(0, 0);
-        addPostings(0, 0);
+        addPostings();
       }
       if (size > 2 * Sheet.MOST_SUMS
           && Math.min(sheet.keys[place], postings.keys[next]) > (key | 1)) {
@@ -80,8 +81,7 @@ final class TileMerge {
   void finish(OrderedWriter out) {
     while (next < postings.size) {
       long key = postings.keys[next];
-      sum.set(0, 0);
-      addPostings(0, 0);
+      addPostings();
       if (size > Sheet.MOST_SUMS && postings.keys[next] > (key | 1)) write(out);
     }
     write(out);
@@ -123,13 +123,20 @@ final class TileMerge {
     return end;
   }
 
+  /** For a key that did not stand. A zero of the postings' scale is quickest to add to. */
+  private void addPostings() {
+    long word = postings.seconds[next];
+    sum.set(0, SumWords.isWide(word) ? 0 : SumWords.scale(word));
+    addPostings(0, 0);
+  }
+
   /** Adds all postings of the next key to {@link #sum}, which stood with this count and weight. */
   private void addPostings(long countBefore, float before) {
     long key = postings.keys[next];
-    long ids = postings.third(next);
+    long ids = postings.thirds[next];
     long count = countBefore;
     for (; postings.keys[next] == key; next++) {
-      count += words.unpack(postings.second(next), part);
+      count += words.unpack(postings.seconds[next], part);
       sum.add(part);
     }
     float now = weigh(weights, sum, count);
@@ -146,7 +153,13 @@ final class TileMerge {
 
   /** Those that wait are whole pairs. */
   private void write(OrderedWriter out) {
-    out.add(join(dropZeros(), keys, weight, joined), keys, joined);
+    int count = dropZeros();
+    // Each direction is rounded before the two are added.
+    Columns.toBits(count, weight, bits);
+    Pairs.roundInPlace(count, bits);
+    Columns.toFloats(count, bits, weight);
+    toOrdersInPlace(count, keys);
+    out.add(join(count), keys, weight);
     size = 0;
   }
 
@@ -161,22 +174,32 @@ final class TileMerge {
     return kept;
   }
 
-  /** Turns the keys into orders. Each direction is rounded before they are added. */
-  private static int join(int size, long[] keys, float[] weight, float[] into) {
-    Hoist.arrays(keys, weight, into);
-    int count = 0;
-    long last = -1;
-    int before = 0;
-    for (int i = 0; i < size; i++) {
-      long order = keys[i] >> 1;
-      int isNew = (int) (last - order >>> 63);
-      float rounded = Pairs.round(weight[i]);
-      count += isNew;
-      keys[count - 1] = order;
-      into[count - 1] = rounded + Float.intBitsToFloat(before & isNew - 1);
-      before = Float.floatToRawIntBits(rounded);
-      last = order;
+  private static void toOrdersInPlace(int size, long[] keys) {
+    Hoist.arrays(keys, keys);
+    for (int i = 0; i < size; i++) keys[i] >>= 1;
+  }
+
+  /** Adds each second direction to the first, and returns how many pairs there are. */
+  private int join(int count) {
+    int found = listRepeats(count, keys, repeats);
+    repeats[found] = count;
+    for (int i = 0; i < found; i++) {
+      int at = repeats[i];
+      int length = repeats[i + 1] - at - 1;
+      weight[at - i - 1] += weight[at];
+      System.arraycopy(keys, at + 1, keys, at - i, length);
+      System.arraycopy(weight, at + 1, weight, at - i, length);
     }
-    return count;
+    return count - found;
+  }
+
+  private static int listRepeats(int size, long[] orders, int[] places) {
+    Hoist.arrays(orders, places);
+    int found = 0;
+    for (int i = 1; i < size; i++) {
+      places[found] = i;
+      found += (int) (orders[i] - orders[i - 1] - 1 >>> 63);
+    }
+    return found;
   }
 }

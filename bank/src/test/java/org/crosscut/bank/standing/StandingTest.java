@@ -227,6 +227,16 @@ class StandingTest {
     assertTrue(night(layout, Weighting.COUNT, 1).hasFolded(0));
   }
 
+  @Test
+  void aBankWhoseSumsFitNoWordReadsItsLedgerAndAsksForNoNewLayout() throws IOException {
+    payers.pay(5000);
+    for (int i = 0; i < 300; i++) repeat("c,x1,c,x%d,1.000000000000000001".formatted(i), 1);
+    Layout layout = voter.makeLayout();
+    assertFalse(voter.prepare(layout, 0).orElseThrow().isWorn());
+    Built built = night(layout, Weighting.AMOUNT, 2);
+    assertFalse(built.hasFolded(0) || built.hasOwnLayout());
+  }
+
   private void repeat(String row, int times) {
     voter.post(
         IntStream.range(0, times)

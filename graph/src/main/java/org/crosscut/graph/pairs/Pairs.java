@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.crosscut.base.Hoist;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 
@@ -153,6 +154,12 @@ public final class Pairs implements AutoCloseable {
   /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */
   public static float round(float weight) {
     return weightOf(codeOf(weight));
+  }
+
+  /** The same for the bits of some weights. */
+  public static void roundInPlace(int size, int[] bits) {
+    Hoist.arrays(bits, bits);
+    for (int i = 0; i < size; i++) bits[i] = codeOfBits(bits[i]) << DROPPED_BITS;
   }
 
   static int codeOf(float weight) {

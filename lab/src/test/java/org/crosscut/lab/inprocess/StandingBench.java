@@ -7,20 +7,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.LedgerSource;
+import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.build.Shares;
 import org.crosscut.bank.standing.Standing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.Disk;
 import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.lab.generate.AccountIds;
 import org.crosscut.lab.generate.Batches;
 import org.crosscut.lab.generate.Dataset;
@@ -132,9 +136,25 @@ public final class StandingBench implements Progress {
         Shares.build(Team.SOLO, source(cut), layout, standing, Shares.Listener.NONE, this)) {
       stage("");
       System.out.printf(
-          "%d pairs, %d vertices, %d bytes%n",
-          share.pairs().count(), share.pairs().vertices(), share.pairs().bytes());
+          "%d pairs, %d vertices, %d bytes, digest %x%n",
+          share.pairs().count(), share.pairs().vertices(), share.pairs().bytes(), digest(share));
     }
+  }
+
+  /** The same for a fold and a read on one layout. */
+  private static int digest(Share share) {
+    List<byte[]> tiles =
+        share.pairs().gather(tile -> {
+          long sum = 0;
+          while (tile.next()) {
+            for (int i = 0; i < tile.size(); i++) {
+              sum = 31 * sum + Tile.order(tile.near[i], tile.far[i]) * (tile.weightBits[i] + i);
+            }
+          }
+          return Packed.of(new long[] {sum});
+        });
+    int[] checksums = IntStream.range(0, Residue.BUCKETS).map(share.residue()::checksum).toArray();
+    return Arrays.deepHashCode(new Object[] {tiles.toArray(), share.live(), checksums});
   }
 
   private static LedgerSource source(Snapshot sums) {

@@ -66,7 +66,8 @@ public final class Layout {
   private final long strangers;
   private final Plan plan;
 
-  private Layout(IntFunction<byte[]> files) {
+  /** Reads the first of the files that {@link #encode} gave now, and the others at each use. */
+  public Layout(IntFunction<byte[]> files) {
     this.files = files;
     ByteReader in = Envelope.read(FORMAT, 1, files.apply(0));
     name = in.readLong();
@@ -130,10 +131,19 @@ public final class Layout {
 
   /** Files of at most about 4 MB. */
   public List<byte[]> encode() {
-    return IntStream.range(0, 1 + idFiles() + ghostFiles()).mapToObj(files).toList();
+    return IntStream.range(0, files()).mapToObj(files).toList();
   }
 
-  /** Reads the first of the files that {@link #encode} gave now, and the others at each use. */
+  public int files() {
+    return 1 + idFiles() + ghostFiles();
+  }
+
+  /** One of them. */
+  public byte[] file(int number) {
+    return files.apply(number);
+  }
+
+  /** As the constructor, for files that have names. */
   public static Layout decode(List<String> names, Function<String, byte[]> stored) {
     return new Layout(file -> stored.apply(names.get(file)));
   }

@@ -1,13 +1,14 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
@@ -21,7 +22,7 @@ import org.crosscut.ledger.NamePage;
  * that has one, so the hub cannot tell it from an old one. Ghosts get new tiles after the last,
  * since their vertices show nowhere.
  *
- * <p>Nothing depends on the ids, or on the order of the pairs.
+ * <p>Nothing depends on the order of the pairs.
  */
 final class Newcomers {
   // Of a new tile.
@@ -36,7 +37,6 @@ final class Newcomers {
   // By newcomer.
   private final int[] ids;
   private final int[] holder;
-  private final long[] hash;
 
   /** Those of newcomer n go from {@code start[n]} to {@code start[n + 1]}, and are ids. */
   private final int[] neighbours;
@@ -47,7 +47,7 @@ final class Newcomers {
   @SuppressWarnings("ArrayRecordComponent")
   record Ghosts(Plan plan, byte[] banks) {}
 
-  Newcomers(ShareSource source, Plan plan, int[] vertexOfId, List<EdgeList> loose) {
+  Newcomers(ShareSource source, Plan plan, int[] vertexOfId, List<EdgeList> loose, IntUnaryOperator known) {
     this.bank = source.bank();
     this.plan = plan;
     this.pieceStarts = plan.pieceStarts();
@@ -61,9 +61,8 @@ final class Newcomers {
     }
     this.ids = isNew.stream().toArray();
     this.holder = new int[ids.length];
-    this.hash = new long[ids.length];
     int[] pages = IntStream.of(ids).map(id -> id / NamePage.ACCOUNTS).distinct().toArray();
-    var _ = Parallel.mapWithWaits(pages.length, i -> name(source, pages[i]));
+    var _ = Parallel.mapWithWaits(pages.length, i -> name(source, pages[i], known));
     this.start = new int[ids.length + 1];
     // Until the rows are made, a newcomer's entry has its number.
     for (int n = 0; n < ids.length; n++) vertexOfId[ids[n]] = ~n;
@@ -79,14 +78,17 @@ final class Newcomers {
     }
   }
 
-  private boolean name(ShareSource source, int page) {
-    ShareSource.Names names = source.names(page);
+  /** Returns whether it had to read the page. */
+  private boolean name(ShareSource source, int page, IntUnaryOperator known) {
+    ShareSource.Names names = null;
     int n = Indices.countBelow(ids, page * NamePage.ACCOUNTS);
     for (; n < ids.length && ids[n] / NamePage.ACCOUNTS == page; n++) {
+      holder[n] = known.applyAsInt(ids[n]);
+      if (holder[n] != ShareSource.NOBODY) continue;
+      if (names == null) names = source.names(page);
       holder[n] = names.holder(ids[n]);
-      hash[n] = names.hash(ids[n]);
     }
-    return true;
+    return names != null;
   }
 
   /** Each is a newcomer above a neighbour. Paying a stranger makes none. */
@@ -152,7 +154,7 @@ final class Newcomers {
   }
 
   /**
-   * Puts some in order of their pieces and then of their hashes. Returns the pieces by newcomer.
+   * Puts some in order of their pieces and then of their ids. Returns the pieces by newcomer.
    */
   private int[] sortByPiece(int[] some) {
     int[] piece = new int[ids.length];
@@ -168,26 +170,17 @@ final class Newcomers {
     Counts.toStartsInPlace(starts);
     int[] next = starts.clone();
     for (int n : some.clone()) some[next[piece[n]]++] = n;
-    Parallel.forRange(
-        starts.length - 1,
-        1 << 4,
-        (from, to) -> {
-          for (int p = from; p < to; p++) {
-            IntArrays.quickSort(
-                some, starts[p], starts[p + 1], (a, b) -> Long.compare(hash[a], hash[b]));
-          }
-        });
     return piece;
   }
 
-  /** One with no placed neighbour in the bank goes where its hash falls. */
+  /** One with no placed neighbour in the bank goes anywhere. */
   private int choosePiece(int n, IntArrayList votes) {
     votes.clear();
     for (int i = start[n]; i < start[n + 1]; i++) {
       int vertex = vertexOfId[neighbours[i]];
       if (vertex >= 0 && vertex < plan.own()) votes.add(pieceOf(vertex));
     }
-    if (votes.isEmpty()) return pieceOf(Math.floorMod(hash[n], plan.own()));
+    if (votes.isEmpty()) return pieceOf(Math.floorMod(Hashing.mix(0, ids[n]), plan.own()));
     int[] sorted = votes.elements();
     Arrays.sort(sorted, 0, votes.size());
     int best = 0;

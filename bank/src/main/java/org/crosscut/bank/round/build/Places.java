@@ -2,6 +2,7 @@ package org.crosscut.bank.round.build;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Tiles;
@@ -61,14 +62,15 @@ public final class Places {
    * ghosts may follow them. A pair that pays a stranger remains loose.
    *
    * @param loose all loose pairs with a positive sum, by id, in any order
+   * @param known by id, its holder, or {@link ShareSource#NOBODY} if the source must be asked
    * @return the part of the layout's room that they take
    * @throws Outgrown if there are too many
    */
-  public double admit(List<EdgeList> loose) {
+  public double admit(List<EdgeList> loose, IntUnaryOperator known) {
     long count = loose.stream().mapToLong(EdgeList::size).sum();
     if (count == 0) return 0;
     if (count > mostLoose) throw new Outgrown();
-    Newcomers newcomers = new Newcomers(source, plan, vertexOfId, loose);
+    Newcomers newcomers = new Newcomers(source, plan, vertexOfId, loose, known);
     double ofSpares = newcomers.placeOwn();
     Newcomers.Ghosts ghosts = newcomers.placeGhosts();
     int before = ghostBank.length;

@@ -61,7 +61,7 @@ final class Reading {
               return shard;
             });
     List<Reader> all = readers.all();
-    places.admit(all.stream().map(reader -> reader.held).toList());
+    places.admit(all.stream().map(reader -> reader.held).toList(), _ -> ShareSource.NOBODY);
     builder.grow(places.tiles(ranges));
     Parallel.forEach(all.size(), i -> all.get(i).addHeld());
     Residue residue = new Residue();

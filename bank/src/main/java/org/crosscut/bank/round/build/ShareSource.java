@@ -7,7 +7,7 @@ import org.crosscut.ledger.ShardReader;
 
 /**
  * What a share is built from, the same at every range. Accounts go by their ids in the ledger.
- * Mirrors shift those, so no result may depend on them.
+ * Mirrors shift those, so a new layout goes by hashes of the names.
  */
 public interface ShareSource {
   /** The holder of an account whose bank takes no part. */
