@@ -65,8 +65,7 @@ final class Fold implements AutoCloseable {
       // Each has all loose pairs of the bank.
       deal(district, before, district == districts.getFirst());
       if (before.hasDistrict(district.head.district())) {
-        residue.add(
-            Residue.read(district.read(Head.residueFile(weights))));
+        residue.add(Residue.read(district.read(Head.residueFile(weights))));
       }
     }
     Tiles tiles = admit(Unplaced.read(districts.getFirst().read(Unplaced.FILE)));

@@ -26,8 +26,8 @@ import org.crosscut.bsp.Team;
  * Other = Envelope("crosscut.standing-part", 1, stamp:u64 name:string byte*)
  * </pre>
  *
- * <p>The other files are a copy of the layout's, the {@link LooseSums}, the {@link Unplaced}, and for each weighting the {@link Residue} of the
- * tiles' sums whose payers are in this district.
+ * <p>The other files are a copy of the layout's, the {@link LooseSums}, the {@link Unplaced}, and
+ * for each weighting the {@link Residue} of the tiles' sums whose payers are in this district.
  *
  * @param stamp random, and in every file of the folder
  * @param mark the pin's

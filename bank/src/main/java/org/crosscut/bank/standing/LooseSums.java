@@ -41,7 +41,8 @@ final class LooseSums {
   }
 
   void flush() {
-    if (open.size() > 0) Head.writePart(folder, stamp, name(files.getAndIncrement()), open.toArray());
+    if (open.size() > 0)
+      Head.writePart(folder, stamp, name(files.getAndIncrement()), open.toArray());
     open.clear();
   }
 

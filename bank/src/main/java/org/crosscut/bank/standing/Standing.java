@@ -123,7 +123,8 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
     progress.stage("fold");
     Fold.District first = districts.getFirst();
     try (Fold fold =
- new Fold(ranges, Head.layoutIn(first.folder(), first.head().stamp()).open(cut), cut.weights())) {
+        new Fold(
+            ranges, Head.layoutIn(first.folder(), first.head().stamp()).open(cut), cut.weights())) {
       return Optional.of(fold.run(districts));
     } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
       dropQuietly(districts);

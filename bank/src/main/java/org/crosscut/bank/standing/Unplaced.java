@@ -35,7 +35,9 @@ record Unplaced(int[] ids, int[] holders) {
     ShareSource.Names names = source.names(page);
     IntArrayList ids = new IntArrayList();
     int first = page * NamePage.ACCOUNTS;
-    for (int id = first; id < first + Math.min(NamePage.ACCOUNTS, vertexOfId.length - first); id++) {
+    for (int id = first;
+        id < first + Math.min(NamePage.ACCOUNTS, vertexOfId.length - first);
+        id++) {
       if (vertexOfId[id] < 0 && names.holder(id) != ShareSource.NOBODY) ids.add(id);
     }
     return new Unplaced(ids.toIntArray(), ids.intStream().map(names::holder).toArray());

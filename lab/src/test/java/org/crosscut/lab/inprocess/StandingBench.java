@@ -144,15 +144,17 @@ public final class StandingBench implements Progress {
   /** The same for a fold and a read on one layout. */
   private static int digest(Share share) {
     List<byte[]> tiles =
-        share.pairs().gather(tile -> {
-          long sum = 0;
-          while (tile.next()) {
-            for (int i = 0; i < tile.size(); i++) {
-              sum = 31 * sum + Tile.order(tile.near[i], tile.far[i]) * (tile.weightBits[i] + i);
-            }
-          }
-          return Packed.of(new long[] {sum});
-        });
+        share
+            .pairs()
+            .gather(tile -> {
+              long sum = 0;
+              while (tile.next()) {
+                for (int i = 0; i < tile.size(); i++) {
+                  sum = 31 * sum + Tile.order(tile.near[i], tile.far[i]) * (tile.weightBits[i] + i);
+                }
+              }
+              return Packed.of(new long[] {sum});
+            });
     int[] checksums = IntStream.range(0, Residue.BUCKETS).map(share.residue()::checksum).toArray();
     return Arrays.deepHashCode(new Object[] {tiles.toArray(), share.live(), checksums});
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Blocks {
   /** Naming a smaller block costs more bits than it saves. */
-  private static final int SMALLEST_BLOCK = 16;
+  static final int SMALLEST_BLOCK = 16;
 
   /** Dealing out this part of the accounts costs each pair within a block 0.23 bits. */
   private static final double LARGEST_REST_DEALT = 0.15;

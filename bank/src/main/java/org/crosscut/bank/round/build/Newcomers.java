@@ -47,7 +47,12 @@ final class Newcomers {
   @SuppressWarnings("ArrayRecordComponent")
   record Ghosts(Plan plan, byte[] banks) {}
 
-  Newcomers(ShareSource source, Plan plan, int[] vertexOfId, List<EdgeList> loose, IntUnaryOperator known) {
+  Newcomers(
+      ShareSource source,
+      Plan plan,
+      int[] vertexOfId,
+      List<EdgeList> loose,
+      IntUnaryOperator known) {
     this.bank = source.bank();
     this.plan = plan;
     this.pieceStarts = plan.pieceStarts();
@@ -153,9 +158,7 @@ final class Newcomers {
     return plan.districtOfTile()[tiles.tileOf(pieceStarts[piece])];
   }
 
-  /**
-   * Puts some in order of their pieces and then of their ids. Returns the pieces by newcomer.
-   */
+  /** Puts some in order of their pieces and then of their ids. Returns the pieces by newcomer. */
   private int[] sortByPiece(int[] some) {
     int[] piece = new int[ids.length];
     Parallel.forRange(

@@ -156,11 +156,27 @@ final class Numbering {
             .sorted()
             .distinct()
             .toArray();
+    for (int tile = 1; tile + 1 < starts.length && starts[tile] < own; tile++) {
+      int moved = withoutSliver(starts[tile], isStart);
+      int longer = Math.max(moved - starts[tile - 1], starts[tile + 1] - moved);
+      if (moved > starts[tile - 1] && moved < starts[tile + 1] && longer <= Tiles.MAX_VERTICES) {
+        if (starts[tile] == borders[0]) borders[0] = moved;
+        starts[tile] = moved;
+      }
+    }
     byte[] district = new byte[starts.length - 1];
     for (int tile = 0; tile < district.length; tile++) {
       district[tile] = (byte) (starts[tile] < borders[starts[tile] < own ? 0 : 1] ? 0 : 1);
     }
     return new Plan(hasSpares, Arrays.copyOf(runStarts, blocks + 1), starts, district);
+  }
+
+  /** A piece lasts, so one of very few accounts would link their pseudonyms from round to round. */
+  private static int withoutSliver(int start, BitSet isBlockStart) {
+    int before = isBlockStart.previousSetBit(start);
+    int after = isBlockStart.nextSetBit(start);
+    if (start - before <= Blocks.SMALLEST_BLOCK) return before;
+    return after - start <= Blocks.SMALLEST_BLOCK + 1 ? after : start;
   }
 
   /** The second district's first own vertex and first ghost, which halve the ends of pairs. */

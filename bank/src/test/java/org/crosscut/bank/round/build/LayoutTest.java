@@ -105,6 +105,22 @@ class LayoutTest {
   }
 
   @Test
+  void aTileThatWouldEndJustShortOfItsBlockTakesAllOfIt() {
+    for (int accounts = 3000; accounts < 3400; accounts++) {
+      Holders holders = new Holders(new Night(1, accounts + 1000, 0));
+      byte[] degree = new byte[accounts + 1000];
+      Arrays.fill(degree, Degrees.classOf(22));
+      int first = accounts;
+      int[] block = IntStream.range(0, degree.length).map(id -> id < first ? 0 : 1).toArray();
+      int[] starts = new Numbering(holders, degree, block, 2, true).plan(1).pieceStarts();
+      for (int piece = 1; piece < starts.length; piece++) {
+        assertTrue(
+            starts[piece] - starts[piece - 1] > Blocks.SMALLEST_BLOCK, accounts + " accounts");
+      }
+    }
+  }
+
+  @Test
   void itsFilesGiveTheSameLayoutAndAnyCutShortIsRefused() {
     List<byte[]> files = first.encode();
     List<String> names = IntStream.range(0, files.size()).mapToObj(Integer::toString).toList();
