@@ -1,6 +1,7 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Districts {
   /** By number. The others are deleted, since they may hold sums that have left the window. */
   Map<Integer, Ready> tidy(@Nullable Layout layout) throws IOException {
     Map<Integer, Ready> ready = new TreeMap<>();
+    if (Files.notExists(folder)) return ready;
     for (int district = 0; district < MOST; district++) {
       Standing.Prepared found = Standing.describe(folder, district).orElse(null);
       OptionalLong postings =

@@ -25,7 +25,6 @@ import org.crosscut.base.Levels;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
-import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Accounts;
@@ -93,7 +92,9 @@ final class Preparer {
         new Districts(node.path(BankNode.STANDING_FOLDER), ledger, voter.policies()::windowDays);
   }
 
-  void start(Metrics metrics) {
+  void start(Metrics metrics) throws IOException {
+    // No tail leads from an earlier process's pins.
+    Disk.deleteTree(districts.folder());
     metrics.gauge(
         "layout_districts",
         "The districts of the bank's layout, or 0 if each round makes its own.",
@@ -129,7 +130,7 @@ final class Preparer {
     } catch (Aborted e) {
       LOG.info("the preparation has stopped: {}", e.getMessage());
       if (!isInRound()) agenda.failed(Node.monotonicMillis());
-    } catch (IOException | Unavailable | NoRoom | Refusal | FormatException e) {
+    } catch (IOException | RuntimeException | NoRoom e) {
       LOG.warn("rounds will be slower, since the preparation has failed: {}", e.toString());
       hindrance = "the last try failed: see the log";
       agenda.failed(Node.monotonicMillis());
@@ -176,24 +177,31 @@ final class Preparer {
     } else if (layout != null
         && fit != Agenda.Fit.USELESS
         && !node.leavesRoundsToWorkers(wanted == 1 ? 1 : BankRole.SEATS)) {
-      String lack = "";
-      // The ranges are the first followers, in this order.
-      for (int turn = 0; turn < wanted; turn++) {
-        int district = (place + turn) % wanted;
-        Districts.Ready stands = ready.get(district);
-        if (turn > 0 && stands != null && !districts.leavesRoomForARound(layout)) {
-          Standing.drop(districts.folder(), district);
-        } else if (!districts.hasRoomToPrepare(layout, turn == 0)) {
-          if (stands == null) lack = "too little disk for more";
-        } else if ((stands == null
-            || agenda.wantsRefresh(
-                stands.postings(), rows, nowMillis - stands.sinceMillis(), nowMillis))) {
-          prepare(layout, district);
-          return;
-        }
-      }
-      if (!lack.isEmpty() || ready.size() == wanted) hindrance = lack;
+      prepareNext(layout, place, rows, nowMillis);
     }
+  }
+
+  /** The ranges are the first followers, so {@code place} gives this one's own district. */
+  private void prepareNext(Layout on, int place, long rows, long nowMillis) throws IOException {
+    int first = place % wanted;
+    int other = (first + 1) % wanted;
+    boolean ownIsDue = isDue(first, rows, nowMillis);
+    boolean isCramped =
+        ownIsDue ? !districts.hasRoomToPrepare(on, true) : !districts.leavesRoomForARound(on);
+    if (isCramped && other != first && ready.containsKey(other)) {
+      Standing.drop(districts.folder(), other);
+    } else if (ownIsDue || isDue(other, rows, nowMillis)) {
+      boolean fits = districts.hasRoomToPrepare(on, ownIsDue);
+      hindrance = fits ? "" : "too little disk for more";
+      if (fits) prepare(on, ownIsDue ? first : other);
+    }
+  }
+
+  private boolean isDue(int district, long rows, long nowMillis) {
+    Districts.Ready stands = ready.get(district);
+    return stands == null
+        || agenda.wantsRefresh(
+            stands.postings(), rows, nowMillis - stands.sinceMillis(), nowMillis);
   }
 
   private int placeAmongFollowers() {
