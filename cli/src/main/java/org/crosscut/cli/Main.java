@@ -48,6 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CancelCommand.class,
       TimelineCommand.class,
       ExportCommand.class,
+      TraceCommand.class,
       ReconcileCommand.class,
       StartCommand.class,
       LinkCommand.class,

@@ -82,14 +82,14 @@ final class PolicyFlags {
   private @Nullable Boolean traces;
 
   @Option(
-      names = "--traces-a-day",
+      names = "--traces-per-day",
       paramLabel = "N",
       description = "How many traces each bank may start in a day. Default: 1000.")
-  private @Nullable Integer tracesADay;
+  private @Nullable Integer tracesPerDay;
 
   Policy applyTo(Policy old) {
-    if (tracesADay != null && tracesADay < 0) {
-      throw new Failure("--traces-a-day cannot be negative, got " + tracesADay + ".");
+    if (tracesPerDay != null && tracesPerDay < 0) {
+      throw new Failure("--traces-per-day cannot be negative, got " + tracesPerDay + ".");
     }
     if (keep != null && keep < 1) {
       throw new Failure("--keep must be at least 1, got " + keep + ".");
@@ -103,7 +103,7 @@ final class PolicyFlags {
         takeoverAfter == null ? old.takeoverAfter() : takeoverAfter.toString(),
         requireNonNullElse(flows, old.searchesFlows()),
         requireNonNullElse(traces, old.followsTraces()),
-        tracesADay == null ? old.tracesADay() : tracesADay);
+        tracesPerDay == null ? old.tracesPerDay() : tracesPerDay);
   }
 
   private @Nullable String window(@Nullable String old) {

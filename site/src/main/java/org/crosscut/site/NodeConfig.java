@@ -130,7 +130,8 @@ public record NodeConfig(
    *     to bank. A new cluster does. A file from before 0.7 does not say, which means no, since the
    *     payee's bank then learns that a payment is suspect: turn it on once the bank accepts that
    *     (docs/traces.md, journal/traces.md). No is kept as absent, so that 0.6 can read the file.
-   * @param tracesADay at a bank, how many traces its analysts may start in a day; 1,000 by default
+   * @param tracesPerDay at a bank, how many traces its analysts may start in a day; 1,000 by
+   *     default
    */
   public record Policy(
       int keptClusterings,
@@ -141,7 +142,7 @@ public record NodeConfig(
       @Nullable String takeoverAfter,
       @Nullable Boolean flows,
       @Nullable Boolean traces,
-      @Nullable Integer tracesADay) {
+      @Nullable Integer tracesPerDay) {
     private static final int TRACES_A_DAY = 1000;
     private static final Duration TAKEOVER_AFTER = Duration.ofMinutes(5);
     private static final long LARGE_ROUND_ACCOUNTS = 20_000_000;
@@ -171,7 +172,7 @@ public record NodeConfig(
     }
 
     public int traceQuota() {
-      return Objects.requireNonNullElse(tracesADay, TRACES_A_DAY);
+      return Objects.requireNonNullElse(tracesPerDay, TRACES_A_DAY);
     }
 
     public boolean callsLarge(long accounts) {
@@ -186,8 +187,8 @@ public record NodeConfig(
     public Policy {
       flows = Boolean.TRUE.equals(flows);
       traces = Boolean.TRUE.equals(traces) ? true : null;
-      if (tracesADay != null && tracesADay < 0) {
-        throw new IllegalArgumentException("traces_a_day cannot be negative");
+      if (tracesPerDay != null && tracesPerDay < 0) {
+        throw new IllegalArgumentException("traces_per_day cannot be negative");
       }
       if (window != null && !window.matches("P[1-9]\\d{0,4}D")) {
         throw new IllegalArgumentException(

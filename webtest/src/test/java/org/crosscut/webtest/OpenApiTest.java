@@ -54,7 +54,8 @@ class OpenApiTest {
               case "POST /v1/voters/add", "POST /v1/voters/remove" -> 400;
               case "POST /v1/promote" -> 202;
               case String route when route.matches("POST .*/(watchlist/.*|dismiss|pin)") -> 400;
-              case "POST /v1/cases/{case}/unpin" -> 404;
+              case "POST /v1/traces" -> 400;
+              case "POST /v1/cases/{case}/unpin", "GET /v1/traces/{id}" -> 404;
               default -> 200;
             };
         cluster.at(site).expect(call.servedAt(site) ? usual : 404, call.example());

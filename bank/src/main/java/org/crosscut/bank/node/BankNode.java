@@ -94,6 +94,7 @@ public final class BankNode {
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
       new MotionRoutes(voter, role).add(api);
+      role.serveTraces(api, voter);
       api.start();
     }
     return node;

@@ -24,6 +24,8 @@ import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
+import org.crosscut.bank.traces.TraceBook;
+import org.crosscut.bank.traces.TraceRoutes;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
@@ -49,6 +51,7 @@ import org.crosscut.protocol.control.Witness;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.Api;
 import org.crosscut.site.keys.BankSecret;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
@@ -73,6 +76,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final Positions positions = new Positions();
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
+  private final TraceBook traces;
   private final Pins pins = new Pins();
   private final Desk desk = new Desk(pins);
   private @Nullable Briefed briefed;
@@ -91,6 +95,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     this.origin = new Origin(origin, WatermarkSeal.keyOf(secret));
     this.marks = new LedgerMarks(ledger, this.origin, positions);
     this.upgrade = new Upgrade(config, ledger, rounds);
+    this.traces = new TraceBook(config.siteNumber());
   }
 
   @Override
@@ -117,6 +122,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     }
     if (Desk.takes(entry)) return Decisions.reply(desk.apply(Desk.open(entry)));
     if (Pins.takes(entry)) return Decisions.reply(pins.apply(Pins.open(entry)));
+    if (TraceBook.takes(entry)) return traces.apply(entry);
     if (!RoundEntry.begins(entry)) {
       Ledger.checkFormat(entry);
       return ledger.apply(position, entry);
@@ -153,6 +159,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       var _ = Positions.open(entry);
     } else if (Pins.takes(entry)) {
       var _ = Pins.open(entry);
+    } else if (TraceBook.takes(entry)) {
+      TraceBook.checkFormat(entry);
     } else if (!SharedCurrency.isWish(entry)) {
       Ledger.checkFormat(entry);
     }
@@ -160,7 +168,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public Closeable prepareCheckpoint(Path emptyFolder) throws IOException {
-    return upgrade.isWaiting() ? () -> {} : ledger.prepareCheckpoint(emptyFolder);
+    if (upgrade.isWaiting()) return () -> {};
+    return traces.prepareCheckpoint(emptyFolder, ledger.prepareCheckpoint(emptyFolder));
   }
 
   @Override
@@ -170,6 +179,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     positions.checkpoint(emptyFolder);
     desk.checkpoint(emptyFolder);
     pins.checkpoint(emptyFolder);
+    traces.checkpoint(emptyFolder);
   }
 
   @Override
@@ -189,6 +199,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     positions.restore(folder);
     desk.restore(folder);
     pins.restore(folder);
+    traces.restore(folder);
     seat(rounds.get());
   }
 
@@ -253,6 +264,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   Desk desk() {
     return desk;
+  }
+
+  void serveTraces(Api api, Voter<BankState, ?, ?> voter) {
+    TraceRoutes.start(api, voter, ledger, traces, secret);
   }
 
   void requireKnownMembers() {

@@ -40,6 +40,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.flows.FlowLinks;
+import org.crosscut.protocol.traces.Letter;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.PageBundles;
@@ -272,6 +273,11 @@ class PrivacyTest {
                         new Signal.Ping(null, true, null, true))
                     .contains(signal));
           }
+        } else if (entry.site() != HUB && entry.topic().equals(Capture.POST)) {
+          // With no trace, a bank says only that it would take notices.
+          Letter.Receipt open = new Letter.Receipt(0, true);
+          assertTrue(
+              List.of(open, new Letter.Greeting(open)).contains(Letter.decode(entry.body())));
         } else if (entry.site() != HUB && !isControl(entry)) {
           assertTrue(BETWEEN_BANKS.contains(format(entry)), entry.topic());
         }

@@ -91,8 +91,16 @@ export async function getFile(path, query) {
 }
 
 /** With an `etag`, it is done only if the notes are still those that came with that. */
-export async function post(path, body, etag = null) {
-  const headers = etag ? { 'If-Match': etag, Prefer: 'handling=strict' } : {};
+export function post(path, body, etag = null) {
+  return send(path, body, etag ? { 'If-Match': etag, Prefer: 'handling=strict' } : {});
+}
+
+/** It is done once, however often it is sent with this key. */
+export function postOnce(path, body, key) {
+  return send(path, body, { 'Idempotency-Key': key });
+}
+
+async function send(path, body, headers) {
   const signal = AbortSignal.timeout(PATIENCE_MILLIS);
   return (await call(path, { method: 'POST', body: JSON.stringify(body), signal, headers })).json();
 }

@@ -5,7 +5,7 @@
  *   pages                                      which page an address shows
  *   overview, flows, candidates, evidence,
  *   unlisted, clusters, accounts, watchlist,
- *   cases, rounds, clusterings                 the pages
+ *   cases, alerts, traces, rounds, clusterings the pages
  *   leads, decisions, notes, question          what flows and candidates share
  *   freshness                                  how new the transfers are
  *   picture, layers                            the drawing of a flow
@@ -130,6 +130,8 @@ async function isOutdated(before, now) {
   const hasClustering = Boolean(view?.manifest);
   if (before === null) return !hasClustering;
   const follows = isGeneral(address) || visit().follows;
+  // These show no clustering, and a report may be half typed.
+  if (['alerts', 'traces'].includes(address.page)) return false;
   if (before.latest !== now.latest && (follows || !hasClustering)) return true;
   if (address.page !== 'rounds' || session.atBank) return false;
   // A request that was turned down because of a site must not say so once that site is back.

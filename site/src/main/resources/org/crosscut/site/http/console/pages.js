@@ -7,6 +7,7 @@
 
 import { accountsPage } from './accounts.js';
 import { currentAddress, href, hrefWith, pathOfId } from './address.js';
+import { alertsPage } from './alerts.js';
 import { candidatePage, candidatesPage } from './candidates.js';
 import { casePage, casesPage } from './cases.js';
 import { clusteringsPage } from './clusterings.js';
@@ -18,6 +19,7 @@ import { overviewPage } from './overview.js';
 import { heading, link, oneFieldForm } from './parts.js';
 import { roundsPage } from './rounds.js';
 import { timelinePage } from './timeline.js';
+import { tracePage, tracesPage } from './traces.js';
 import { unlistedPage } from './unlisted.js';
 import { watchlistPage } from './watchlist.js';
 
@@ -34,6 +36,8 @@ const SECTIONS = [
   { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },
   { page: 'watchlist', label: 'Watchlist', list: watchlistPage, atBank: true, general: true, early: true },
   { page: 'cases', label: 'Cases', list: casesPage, one: casePage, atBank: true, general: true, early: true },
+  { page: 'alerts', label: 'Alerts', list: alertsPage, atBank: true, general: true, early: true },
+  { page: 'traces', label: 'Traces', list: tracesPage, one: tracePage, atBank: true, general: true, early: true },
   { page: 'rounds', label: 'Rounds', list: roundsPage, one: timelinePage, atBank: false, general: true, early: true, admin: true },
   { page: 'clusterings', label: 'Clusterings', list: clusteringsPage, general: true, admin: true },
 ];

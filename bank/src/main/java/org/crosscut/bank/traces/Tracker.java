@@ -1,0 +1,194 @@
+package org.crosscut.bank.traces;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosscut.ledger.RecentPayments;
+import org.crosscut.ledger.trace.Outcome;
+import org.crosscut.ledger.trace.Payment;
+import org.crosscut.ledger.trace.Rule;
+import org.crosscut.ledger.trace.Statement;
+import org.crosscut.site.node.Node;
+
+/**
+ * One leader's look at each account that a trace has reached, or that has a new row since: which
+ * notices now have their mirror, and which payments the rule now follows. It remembers nothing that
+ * a successor needs, since that begins by looking at them all.
+ */
+final class Tracker implements AutoCloseable {
+  /** So that a backlog holds up no notice, and fills no entry. */
+  private static final long MOST_MILLIS_A_LOOK = 100;
+
+  private static final int MOST_WEIGHT_A_LOOK = 2000;
+
+  /** An account that always has news gets one part in so many of the time. */
+  private static final int REST_FACTOR = 50;
+
+  private static final long MOST_REST_MILLIS = 4000;
+
+  private final int bank;
+  private final TraceBook book;
+  private final RecentPayments payments;
+  private final Notices notices;
+  private final Set<String> armed = new HashSet<>();
+
+  /** These come before the rest, so that a new leader's sweep delays no new trace. */
+  private final Set<String> urgent = new LinkedHashSet<>();
+
+  private final Set<String> swept = new LinkedHashSet<>();
+  private final Set<String> busy = new LinkedHashSet<>();
+  private final Map<String, Long> restUntilMillis = new HashMap<>();
+
+  Tracker(int bank, TraceBook book, RecentPayments payments, Notices notices) {
+    this.bank = bank;
+    this.book = book;
+    this.payments = payments;
+    this.notices = notices;
+    var _ = book.takeReached();
+    long nowMillis = book.ageMillis();
+    book.all().reversed().forEach(trace -> trace.watched(nowMillis).forEach(swept::add));
+    swept.forEach(this::arm);
+    // Each account is news once it is armed, and the sweep sees to that.
+    if (isArmed()) payments.armed().takeNews();
+  }
+
+  private void arm(String account) {
+    if (armed.add(account)) payments.armed().add(account);
+  }
+
+  /** Disarms the accounts whose time is up. */
+  void tidy() {
+    Set<String> watched = book.watched();
+    armed.stream().filter(id -> !watched.contains(id)).forEach(payments.armed()::remove);
+    armed.retainAll(watched);
+  }
+
+  boolean isArmed() {
+    return !armed.isEmpty();
+  }
+
+  boolean hasBacklog() {
+    return !urgent.isEmpty() || !swept.isEmpty();
+  }
+
+  /** The caller must log all that this returns, or else begin with a new tracker. */
+  List<Fact> look() {
+    long beganMillis = Node.monotonicMillis();
+    Set<String> reached = book.takeReached();
+    reached.forEach(this::arm);
+    urgent.addAll(reached);
+    if (isArmed()) busy.addAll(payments.armed().takeNews());
+    restUntilMillis.values().removeIf(until -> until <= beganMillis);
+    busy.stream().filter(id -> !restUntilMillis.containsKey(id)).forEach(urgent::add);
+    List<Fact> facts = new ArrayList<>();
+    Map<String, Integer> added = new HashMap<>();
+    int weight = 0;
+    while (hasBacklog()
+        && weight < MOST_WEIGHT_A_LOOK
+        && Node.monotonicMillis() - beganMillis < MOST_MILLIS_A_LOOK) {
+      String account = (urgent.isEmpty() ? swept : urgent).iterator().next();
+      List.of(urgent, swept, busy).forEach(set -> set.remove(account));
+      for (Fact fact : lookAt(account, added)) {
+        // An account in very many traces takes several entries.
+        if (weight < 2 * MOST_WEIGHT_A_LOOK) facts.add(fact);
+        else urgent.add(account);
+        weight += fact.weight();
+      }
+    }
+    return facts;
+  }
+
+  /** {@code added} counts, by trace, the steps that are not yet in the book. */
+  private List<Fact> lookAt(String account, Map<String, Integer> added) {
+    long beganMillis = Node.monotonicMillis();
+    long ageMillis = book.ageMillis();
+    List<Fact> facts = new ArrayList<>();
+    for (Trace trace : book.tracesAt(account)) {
+      List<Fact> matches = match(trace, account, ageMillis);
+      facts.addAll(matches);
+      // The rule must see all the money, and a match has the account looked at again.
+      if (!matches.isEmpty()) continue;
+      trace
+          .stop(account)
+          .filter(stop -> trace.arms(stop, ageMillis))
+          .flatMap(stop -> follow(trace, stop, added))
+          .ifPresent(facts::add);
+    }
+    long nowMillis = Node.monotonicMillis();
+    restUntilMillis.put(
+        account, nowMillis + Math.min(MOST_REST_MILLIS, REST_FACTOR * (nowMillis - beganMillis)));
+    return facts;
+  }
+
+  private List<Fact> match(Trace trace, String account, long ageMillis) {
+    Set<Long> taken = new HashSet<>();
+    trace.stop(account).ifPresent(stop -> stop.alerts().forEach(a -> taken.add(a.payment().key())));
+    List<Fact> facts = new ArrayList<>();
+    for (Trace.Waiting one : trace.stillWaiting(ageMillis).toList()) {
+      if (!one.notice().payee().equals(account)) continue;
+      List<Payment> free =
+          payments.mirrors(one.bank(), Notices.payerOf(one.notice()), account).stream()
+              .filter(mirror -> !taken.contains(mirror.key()))
+              .toList();
+      Notices.match(one.notice(), free)
+          .ifPresent(mirror -> {
+            taken.add(mirror.key());
+            facts.add(new Fact.Matched(trace.id(), one.bank(), one.notice().id(), mirror));
+          });
+    }
+    return facts;
+  }
+
+  private Optional<Fact> follow(Trace trace, Stop stop, Map<String, Integer> added) {
+    Long since = trace.sinceAt(stop.account());
+    int hop = since == null ? stop.hop() : 0;
+    long around =
+        since != null
+            ? since
+            : stop.alerts().stream().mapToLong(a -> a.payment().earliest()).min().orElseThrow();
+    Statement statement = payments.statement(stop.account(), around);
+    Outcome outcome =
+        since != null
+            ? Rule.DEFAULT.start(statement, since)
+            : Rule.DEFAULT.follow(statement, reached(stop, statement), hop - 1);
+    Map<String, Integer> omitted = new TreeMap<>();
+    outcome.omitted().forEach((why, count) -> omitted.put(Gaps.nameOf(why), count));
+    if (!statement.allOut()) omitted.put(Gaps.UNREAD, 1);
+    int room = Trace.MOST_STEPS - trace.steps() - added.getOrDefault(trace.id(), 0);
+    List<Stop.Step> steps = new ArrayList<>();
+    for (Payment payment : outcome.followed()) {
+      if (stop.hasFollowed(payment)) continue;
+      if (hop >= Trace.MOST_HOPS || steps.size() >= room) {
+        omitted.merge(hop >= Trace.MOST_HOPS ? Gaps.HOPS : Gaps.TOO_MANY, 1, Integer::sum);
+      } else {
+        steps.add(notices.step(bank, trace.id(), hop + 1, payment));
+      }
+    }
+    added.merge(trace.id(), steps.size(), Integer::sum);
+    omitted.replaceAll((_, count) -> Math.min(count, Gaps.MOST_COUNTED));
+    return steps.isEmpty() && omitted.equals(stop.omitted()) && outcome.armedUntil() == stop.until()
+        ? Optional.empty()
+        : Optional.of(
+            new Fact.Followed(trace.id(), stop.account(), steps, omitted, outcome.armedUntil()));
+  }
+
+  /** As they stand now, since a reversal or the day's later rows may have changed their amounts. */
+  private static List<Payment> reached(Stop stop, Statement statement) {
+    Map<Long, Payment> byKey = new LinkedHashMap<>();
+    stop.alerts().forEach(alert -> byKey.put(alert.payment().key(), alert.payment()));
+    statement.in().forEach(payment -> byKey.replace(payment.key(), payment));
+    return List.copyOf(byKey.values());
+  }
+
+  @Override
+  public void close() {
+    armed.forEach(payments.armed()::remove);
+  }
+}
