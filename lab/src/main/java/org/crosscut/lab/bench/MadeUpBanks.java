@@ -134,8 +134,12 @@ final class MadeUpBanks implements Courier {
   private byte[] part(int bank, int number) {
     byte[] body =
         number < rosterPages ? sample.roster(bank, number) : layer(bank, number - rosterPages);
-    entries[bank][number] = Upload.entry(body);
-    unsent.countDown();
+    synchronized (this) {
+      // Where a block crosses ranks, both fetch its pages.
+      boolean isNew = entries[bank][number] == null;
+      entries[bank][number] = Upload.entry(body);
+      if (isNew) unsent.countDown();
+    }
     return Upload.part(ROUND, bank, 1, number, body);
   }
 
