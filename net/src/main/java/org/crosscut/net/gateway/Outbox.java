@@ -178,7 +178,7 @@ final class Outbox {
   @Nullable Label peekParcel(Packet.Terms terms) {
     Label first = null;
     long backlog = 0;
-    Iterator<Label> queued = Stream.concat(bulk.stream(), brief.stream()).iterator();
+    Iterator<Label> queued = Stream.concat(brief.stream(), bulk.stream()).iterator();
     while (!unasked && queued.hasNext()) {
       Label label = queued.next();
       if (!terms.isBulk(label.body()) || !isUnsent(label.body())) continue;
@@ -190,7 +190,7 @@ final class Outbox {
   }
 
   void remove(Label label) {
-    if (!bulk.remove(label)) brief.remove(label);
+    if (!brief.remove(label)) bulk.remove(label);
   }
 
   /** Takes back a message that went to a porter. If that has it, only its label is left to send. */

@@ -140,7 +140,8 @@ sealed interface Packet {
 
   /** A porter takes bulk only while the bank has more than this of it queued. */
   record Terms(int leastBacklogBytes) implements Packet {
-    private static final int PARCELS_A_BACKLOG = 48;
+    /** A parcel may have 4 KiB. The leader's one lane would take half a minute for all weights. */
+    private static final int PARCELS_A_BACKLOG = 768;
 
     boolean isBulk(Fingerprint body) {
       return body.length() > leastBacklogBytes / PARCELS_A_BACKLOG;

@@ -63,6 +63,22 @@ class PorterTest {
         1000.0);
   }
 
+  /** The weights of early pairs are such, and the hub writes no row until it has them all. */
+  @Test
+  void portersTakeShortMessagesOfABacklogToo() {
+    Gateway bank = sites.leader(0);
+    bank.allow(bank.takenBytes(), () -> {});
+    AttemptCourier courier = open(bank, 1, 1);
+    int count = 1000;
+    IntStream.range(0, count).forEach(i -> courier.send(HUB, "short" + i, randomBytes(30_000, i)));
+    bank.allow(Long.MAX_VALUE, () -> {});
+    AttemptCourier hub = open(sites.leader(HUB), 1, 1);
+    for (int i = 0; i < count; i++) {
+      assertArrayEquals(randomBytes(30_000, i), read(hub, "short" + i));
+    }
+    assertTrue(received(1) + received(2) > count * 30_000 / 5);
+  }
+
   @Test
   void whatADeadPorterHadComesAgainAndNothingElse() {
     uploadAsABacklog(sites.leader(0));
