@@ -11,16 +11,19 @@ import org.crosscut.graph.pairs.Pairs;
 public interface Previews {
   Previews IGNORED = new Previews() {};
 
-  /** The pairs in these files will all be kept, but not at these weights. Few will be added. */
-  default void drawn(List<Pairs> files) {}
+  /**
+   * The pairs in these files will all be kept, but not at these weights. They are nearly all that
+   * will join two tiles, and none lies inside one.
+   *
+   * @param edges about how many the whole sample will have
+   */
+  default void drawn(List<Pairs> files, long edges) {}
 
   /**
    * The sample before it is measured, which is the result unless that is {@link #patched} or {@link
    * Sample#redrawn}.
-   *
-   * @param added have just those of its pairs that were not shown as drawn
    */
-  default void fitted(Pairs kept, List<Pairs> added) {}
+  default void fitted(Pairs kept) {}
 
   /**
    * The fitted sample has passed once these edges were added to it, or given these weights. Each is

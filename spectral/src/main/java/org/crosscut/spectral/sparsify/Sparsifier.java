@@ -100,12 +100,12 @@ public final class Sparsifier {
     }
     Previews shown = remoteness.isLargeAndPlain() ? previews : Previews.IGNORED;
     try (Draw draw = new Draw(share, ends, seed)) {
-      long boundedEdges = draw.begin(shown::drawn);
+      long boundedEdges = draw.begin(shown);
       draw.bridge();
       Pairs kept = draw.fit();
       try {
         progress.stage("measure");
-        shown.fitted(kept, draw.added());
+        shown.fitted(kept);
         for (int redraws = 0, mends = 0; redraws <= MAX_REDRAWS; redraws++) {
           Measurement measurement =
               Measurement.mending(

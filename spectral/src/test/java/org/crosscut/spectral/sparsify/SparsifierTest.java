@@ -80,9 +80,9 @@ class SparsifierTest {
     EdgeList edges = new EdgeList();
     for (int i = 0; i < 12 * accounts; i++) {
       int from = i % accounts;
-      int within = from / 25_001 * 25_001 + random.nextInt(24_997);
+      int within = from / 25_001 * 25_001 + (int) (24_997 * Math.pow(random.nextDouble(), 2));
       int to = random.nextInt(7) == 0 ? random.nextInt(accounts) : within;
-      edges.add(from, to, (float) Math.exp(random.nextGaussian()));
+      edges.add(from, to, (float) Math.exp(1.5 * random.nextGaussian()));
     }
     Banks bank = new Banks(accounts, edges, _ -> 0);
     long undivided = bank.sparsify(0.5, 1, 1).graph().entries();

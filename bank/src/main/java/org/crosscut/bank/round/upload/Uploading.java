@@ -49,9 +49,6 @@ import org.jspecify.annotations.Nullable;
  * A repair then follows as a {@link Patch}.
  */
 final class Uploading implements Previews {
-  /** The pairs inside tiles may not have been drawn when the early ones must leave. */
-  private static final long USUAL_EDGES_A_ROW = 5;
-
   private final Post post;
   private final LongPredicate leavesEarly;
 
@@ -88,10 +85,9 @@ final class Uploading implements Previews {
   }
 
   @Override
-  public void drawn(List<Pairs> files) {
-    long drawn = files.stream().mapToLong(Pairs::count).sum();
+  public void drawn(List<Pairs> files, long edges) {
     hasLeftEarly =
-        splits(post) && leavesEarly.test(Math.max(drawn, USUAL_EDGES_A_ROW * post.map().rows()));
+        splits(post) && leavesEarly.test(edges);
     if (!hasLeftEarly) return;
     send(
         files.stream().map(file -> new Pages.Source(file, Tile.LATER | Tile.GHOSTS)).toList(),
@@ -105,7 +101,7 @@ final class Uploading implements Previews {
   }
 
   @Override
-  public void fitted(Pairs kept, List<Pairs> added) {
+  public void fitted(Pairs kept) {
     if (leavesEarly.test(kept.count()) || hasLeftEarly) left = sendFirst(kept);
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import java.util.function.Consumer;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.PairsBuilder;
@@ -15,13 +16,15 @@ import org.crosscut.spectral.sparsify.slow.SlowRates;
  * higher resistance.
  */
 final class Decider {
+  private static final int CHUNKS_A_LOOK = 127;
+
   private final Tile tile;
   private final ChunkRates rates;
   private final SlowRates slow;
   private final Walks walks;
   private final Sums counted;
-  private final TileWriter inOrder;
-  private final PairsBuilder.Writer toSort;
+  private final int kinds;
+  private final Consumer<Tile> kept;
 
   // By entry.
   private final int[] row = new int[Tile.CHUNK];
@@ -29,15 +32,34 @@ final class Decider {
   private final float[] chance = new float[Tile.CHUNK];
   private final int[] places = new int[Tile.CHUNK];
 
-  /** Entries that other tiles need, or may add to, must be sorted. */
-  Decider(Ends ends, Tile tile, long seed, TileWriter inOrder, PairsBuilder.Writer toSort) {
+  /**
+   * For the entries of some kinds.
+   *
+   * @param kept is shown the {@link Drawn} edges that stay of each chunk
+   */
+  Decider(Ends ends, Tile tile, int kinds, Walks walks, Consumer<Tile> kept) {
     this.tile = tile;
     this.rates = new ChunkRates(ends, tile);
     this.slow = ends.slow().rates(tile, ends.budget().slow());
-    this.walks = new Walks(tile.from(), tile.to(), seed);
+    this.walks = walks;
     this.counted = new Sums(tile);
-    this.inOrder = inOrder;
-    this.toSort = toSort;
+    this.kinds = kinds;
+    this.kept = kept;
+  }
+
+  /** About how many of the pairs inside a tile will stay, by a few of its chunks. */
+  static double expectedInside(Ends ends, Tile tile) {
+    ChunkRates rates = new ChunkRates(ends, tile);
+    double chances = 0;
+    int seen = 0;
+    for (; tile.next(Tile.INSIDE); tile.skip(CHUNKS_A_LOOK)) {
+      rates.readLocal(tile.size());
+      for (int i = 0; i < tile.size(); i++) {
+        chances += Magnitudes.min(1, tile.weight[i] * rates.local[i]);
+      }
+      seen += tile.size();
+    }
+    return chances / Math.max(1, seen) * tile.entries(Tile.INSIDE);
   }
 
   /** One if the near end of two own accounts decides, and else zero, by their {@link Ends}. */
@@ -60,7 +82,7 @@ final class Decider {
 
   /** Reads on to a chunk that may have entries to decide, with its local rates. */
   private boolean next() {
-    while (tile.next()) {
+    while (tile.next(kinds)) {
       rates.readLocal(tile.size());
       lightWeights(tile.size(), tile.weight, rates.local, rate);
       counted.add(tile, rate, rate);
@@ -71,14 +93,11 @@ final class Decider {
     return false;
   }
 
-  /**
-   * After a draw or a repair, for each vertex of the tile the weight that {@linkplain Drawn counts}
-   * at it.
-   */
-  float[] due() {
-    float[] due = new float[tile.to() - tile.from()];
-    counted.read(tile.from(), due.length, due);
-    return due;
+  /** After a draw or a repair, adds the weight that {@linkplain Drawn counts} at each vertex. */
+  void addDue(float[] byPlace) {
+    for (int i = 0, from = tile.from(); i < byPlace.length; i++) {
+      byPlace[i] += (float) counted.of(from + i);
+    }
   }
 
   /**
@@ -88,7 +107,7 @@ final class Decider {
    *
    * @param factors see {@link Caution#since}
    */
-  void repair(int[] factors, Union kept, Union bridges) {
+  void repair(int[] factors, Union before, Union bridges) {
     int[] atFar = new int[Tile.CHUNK];
     while (next()) {
       int size = keepDecidedInPlace();
@@ -96,7 +115,7 @@ final class Decider {
       Columns.lookUp(size, factors, tile.far, atFar);
       raiseInPlace(size, places, atFar, tile.weight);
       for (int i = 0; i < size; i++) {
-        if (kept.has(tile.near[i], tile.far[i])) {
+        if (before.has(tile.near[i], tile.far[i])) {
           chance[i] = bridges.has(tile.near[i], tile.far[i]) ? 0 : 1;
         }
       }
@@ -121,12 +140,7 @@ final class Decider {
     int count = walks.pick(tile.size(), row, chance, places);
     tile.keepInPlace(count, places);
     Drawn.inPlace(count, places, rates.local, rate, tile.weight);
-    if (tile.isInside() || tile.isOfGhosts()) {
-      inOrder.add(tile.kind(), count, tile.near, tile.far, tile.weight);
-    } else {
-      toSort.addAtFarEnds(count, tile.far, tile.near, tile.weight);
-    }
-    toSort.addAtFarEnds(tile.isInside() ? 0 : count, tile.near, tile.far, tile.weight);
+    kept.accept(tile);
   }
 
   /** Leaves the entries that are decided here, with their rows and rates. */

@@ -1,5 +1,8 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.spectral.sparsify.Previews;
+import org.crosscut.graph.pairs.TileWriter;
+import org.crosscut.graph.pairs.Tiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,14 +54,20 @@ public final class Draw implements AutoCloseable {
   /**
    * Draws, and returns the number of pairs that were sampled by a peer's class. Collective.
    *
-   * @param drawn is shown the files of the edges, before any is {@link #added}
+   * @param previews is shown the edges between tiles, which are drawn first
    */
-  public long begin(Consumer<List<Pairs>> drawn) {
+  public long begin(Previews previews) {
     LongAdder bounded = new LongAdder();
-    decide((_, decider) -> bounded.add(decider.draw()));
-    drawn.accept(List.copyOf(sampled));
+    decide(
+        (_, decider) -> bounded.add(decider.draw()),
+        () -> previews.drawn(List.copyOf(sampled), expectedEdges()));
     topUp();
     return Collectives.sum(share.team(), bounded.sum());
+  }
+
+  private long expectedEdges() {
+    double inside = share.sums(1, (tile, into) -> into[0] = Decider.expectedInside(ends, tile))[0];
+    return sampled.stream().mapToLong(Pairs::count).sum() + (long) inside;
   }
 
   /** Adds the dropped edges that keep the components whole, at their own weights. Collective. */
@@ -98,7 +107,7 @@ public final class Draw implements AutoCloseable {
           Union bridging = new Union(bridges, tile)) {
         decider.repair(factors, kept, bridging);
       }
-    });
+    }, () -> {});
     topUp();
   }
 
@@ -114,40 +123,70 @@ public final class Draw implements AutoCloseable {
     return fitted;
   }
 
-  private void decide(BiConsumer<Integer, Decider> body) {
-    due = new float[share.tiles().count()][];
-    try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
+  /** The pairs between tiles come first, and each row's walk then goes on inside its tile. */
+  private void decide(BiConsumer<Integer, Decider> body, Runnable between) {
+    Tiles tiles = share.tiles();
+    due = new float[tiles.count()][];
+    Walks[] walks = new Walks[tiles.count()];
+    try (PairsBuilder builder = new PairsBuilder(tiles)) {
       sampled.add(
           Pairs.write(
-              share.tiles(),
+              tiles,
               (index, inOrder) -> {
-                try (Tile tile = share.open(index);
-                    PairsBuilder.Writer toSort = builder.writer()) {
-                  Decider decider = new Decider(ends, tile, seedOf(0, tile), inOrder, toSort);
-                  body.accept(index, decider);
-                  due[index] = decider.due();
+                due[index] = new float[tiles.to(index) - tiles.from(index)];
+                Walks its = new Walks(tiles.from(index), tiles.to(index), seedOf(0, index));
+                try (PairsBuilder.Writer toSort = builder.writer()) {
+                  decide(index, Tile.EARLIER | Tile.LATER, its, body, kept -> fileAcross(kept, inOrder, toSort));
                 }
+                if (tiles.from(index) < tiles.own()) walks[index] = its;
               }));
       sampled.add(builder.build());
     }
+    between.run();
+    sampled.set(
+        0,
+        sampled
+            .getFirst()
+            .replace(
+                index -> tiles.from(index) < tiles.own(),
+                (index, out) ->
+                    decide(index, Tile.INSIDE | Tile.GHOSTS, walks[index], body, kept -> file(kept, out))));
+  }
+
+  private void decide(
+      int index, int kinds, Walks walks, BiConsumer<Integer, Decider> body, Consumer<Tile> kept) {
+    try (Tile tile = share.open(index)) {
+      Decider decider = new Decider(ends, tile, kinds, walks, kept);
+      body.accept(index, decider);
+      decider.addDue(due[index]);
+    }
+  }
+
+  /** Entries that other tiles need, or may add to, must be sorted. */
+  private static void fileAcross(Tile kept, TileWriter inOrder, PairsBuilder.Writer toSort) {
+    if (kept.isOfGhosts()) {
+      file(kept, inOrder);
+    } else {
+      toSort.addAtFarEnds(kept.size(), kept.far, kept.near, kept.weight);
+    }
+    toSort.addAtFarEnds(kept.size(), kept.near, kept.far, kept.weight);
+  }
+
+  private static void file(Tile kept, TileWriter out) {
+    out.add(kept.kind(), kept.size(), kept.near, kept.far, kept.weight);
   }
 
   private void topUp() {
     TopUp topUp = new TopUp(files(), ends, due, caution);
-    toppedUp.add(share.derive((tile, out) -> topUp.run(tile, seedOf(1, tile), out)));
-  }
-
-  /** The edges of the last top-up, and the bridges. They outlast a fit. */
-  public List<Pairs> added() {
-    return Stream.concat(toppedUp.stream(), bridges.stream()).toList();
+    toppedUp.add(share.derive((tile, out) -> topUp.run(tile, seedOf(1, tile.index()), out)));
   }
 
   List<Pairs> files() {
-    return Stream.concat(sampled.stream(), added().stream()).toList();
+    return Stream.of(sampled, toppedUp, bridges).flatMap(List::stream).toList();
   }
 
-  private long seedOf(int step, Tile tile) {
-    return Hashing.mix(seed, 2L * caution.raises().size() + step, tile.index());
+  private long seedOf(int step, int tile) {
+    return Hashing.mix(seed, 2L * caution.raises().size() + step, tile);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.spectral.sparsify.Previews;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -37,7 +38,7 @@ class DrawTest {
   @Test
   void aLocalRepairChangesFewEdges() {
     try (Draw draw = new Draw(share, ends(), 1)) {
-      draw.begin(_ -> {});
+      draw.begin(Previews.IGNORED);
       Long2DoubleMap before = repair(draw, v -> v < 3 ? 1.6 : 1);
       Long2DoubleMap after = fitted(draw);
       assertTrue(after.keySet().containsAll(before.keySet()));
@@ -56,7 +57,7 @@ class DrawTest {
     double sampled = 0;
     for (int seed = 0; seed < draws; seed++) {
       try (Draw draw = new Draw(share, ends, seed)) {
-        draw.begin(_ -> {});
+        draw.begin(Previews.IGNORED);
         repair(draw, _ -> 2);
         Long2DoubleMap drawn = weights(draw.files());
         sampled +=

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.spectral.sparsify.Previews;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -76,7 +77,7 @@ class FitTest {
       SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
       CrossBankBound bound = new CrossBankBound(share, local, slow, new Vouching(), BUDGET);
       try (Draw draw = new Draw(share, Ends.of(share, slow, bound, BUDGET), 1)) {
-        draw.begin(_ -> {});
+        draw.begin(Previews.IGNORED);
         double[] exact = ofGhosts(share);
         double[] kept;
         try (Pairs fitted = draw.fit()) {
