@@ -41,12 +41,12 @@ class EarlyUploadTest extends Rounds {
     System.clearProperty(LONG_UPLOAD);
   }
 
-  /**
-   * At the small epsilon, rounding equal amounts leaves so little room that the first sample fails.
-   */
+  /** The last first sample has a limit that no mend can meet, and so is drawn again. */
   @ParameterizedTest
-  @CsvSource({"0.5, 3", "0.2, 5", "0.13, 6"})
-  void theHubEndsWithTheSampleThatPassed(double epsilon, int messages) throws IOException {
+  @CsvSource({"0.5, 1, 3", "0.2, 1, 5", "0.13, 0.09, 6"})
+  void theHubEndsWithTheSampleThatPassed(double epsilon, String firstLimit, int messages)
+      throws IOException {
+    System.setProperty(FIRST_LIMIT, firstLimit);
     Dataset data =
         new Payments(20_000, 900_000, K, 1).banks(1).amounts(_ -> Amounts.MEDIAN).build();
     List<Snapshot> snapshots = snapshots(data, true);
@@ -58,6 +58,9 @@ class EarlyUploadTest extends Rounds {
     Switchboard links = new Switchboard();
     assertArrayEquals(measuredFirst, merged(spec, snapshots, links));
     assertEquals(messages, links.messages().stream().filter(Rounds::isUpload).count());
+    assertEquals(
+        !firstLimit.equals("1"),
+        indexes(links).getLast().terms().pages() == UploadTerms.Pages.RESENT_AFTER_EARLY);
   }
 
   /** The limit is set just under a sample's error. In so small a share not every fault is local. */

@@ -86,8 +86,7 @@ final class Uploading implements Previews {
 
   @Override
   public void drawn(List<Pairs> files, long edges) {
-    hasLeftEarly =
-        splits(post) && leavesEarly.test(edges);
+    hasLeftEarly = splits(post) && leavesEarly.test(edges);
     if (!hasLeftEarly) return;
     send(
         files.stream().map(file -> new Pages.Source(file, Tile.LATER | Tile.GHOSTS)).toList(),

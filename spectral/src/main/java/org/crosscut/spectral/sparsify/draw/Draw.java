@@ -1,8 +1,5 @@
 package org.crosscut.spectral.sparsify.draw;
 
-import org.crosscut.spectral.sparsify.Previews;
-import org.crosscut.graph.pairs.TileWriter;
-import org.crosscut.graph.pairs.Tiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,6 +14,9 @@ import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.TileWriter;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.Previews;
 import org.crosscut.spectral.sparsify.rows.Union;
 import org.crosscut.spectral.sparsify.slow.Bridges;
 
@@ -102,12 +102,14 @@ public final class Draw implements AutoCloseable {
     Caution before = caution;
     caution = before.and(factor);
     int[] factors = caution.since(before, share.vertices());
-    decide((tile, decider) -> {
-      try (Union kept = new Union(List.of(fitted), tile);
-          Union bridging = new Union(bridges, tile)) {
-        decider.repair(factors, kept, bridging);
-      }
-    }, () -> {});
+    decide(
+        (tile, decider) -> {
+          try (Union kept = new Union(List.of(fitted), tile);
+              Union bridging = new Union(bridges, tile)) {
+            decider.repair(factors, kept, bridging);
+          }
+        },
+        () -> {});
     topUp();
   }
 
@@ -136,7 +138,12 @@ public final class Draw implements AutoCloseable {
                 due[index] = new float[tiles.to(index) - tiles.from(index)];
                 Walks its = new Walks(tiles.from(index), tiles.to(index), seedOf(0, index));
                 try (PairsBuilder.Writer toSort = builder.writer()) {
-                  decide(index, Tile.EARLIER | Tile.LATER, its, body, kept -> fileAcross(kept, inOrder, toSort));
+                  decide(
+                      index,
+                      Tile.EARLIER | Tile.LATER,
+                      its,
+                      body,
+                      kept -> fileAcross(kept, inOrder, toSort));
                 }
                 if (tiles.from(index) < tiles.own()) walks[index] = its;
               }));
@@ -150,7 +157,12 @@ public final class Draw implements AutoCloseable {
             .replace(
                 index -> tiles.from(index) < tiles.own(),
                 (index, out) ->
-                    decide(index, Tile.INSIDE | Tile.GHOSTS, walks[index], body, kept -> file(kept, out))));
+                    decide(
+                        index,
+                        Tile.INSIDE | Tile.GHOSTS,
+                        walks[index],
+                        body,
+                        kept -> file(kept, out))));
   }
 
   private void decide(

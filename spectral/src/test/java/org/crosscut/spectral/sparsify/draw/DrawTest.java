@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sparsify.draw;
 
-import org.crosscut.spectral.sparsify.Previews;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,6 +14,7 @@ import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.Banks;
 import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.Previews;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.rows.Degrees;
