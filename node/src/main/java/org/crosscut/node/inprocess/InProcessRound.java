@@ -54,6 +54,7 @@ public final class InProcessRound {
 
   private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
   private IntFunction<@Nullable List<String>> watchlists = _ -> List.of();
+  private IntFunction<List<byte[]>> layouts = _ -> List.of();
 
   private record Node(int site, int rank) {}
 
@@ -104,6 +105,12 @@ public final class InProcessRound {
   /** Gives each bank the accounts that it watches, or null if it does not search for flows. */
   public InProcessRound watching(IntFunction<@Nullable List<String>> byBank) {
     watchlists = byBank;
+    return this;
+  }
+
+  /** Gives each bank the files of a layout. */
+  public InProcessRound onLayouts(IntFunction<List<byte[]>> byBank) {
+    layouts = byBank;
     return this;
   }
 
@@ -194,7 +201,7 @@ public final class InProcessRound {
                 ? null
                 : Brief.Earlier.of(
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
-            List.of());
+            layouts.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     FlowFile.Past past =
         last == null
             ? FlowFile.Past.NONE
