@@ -106,7 +106,21 @@ public final class Columns {
 
   private static void listManyInPlace(int size, int[] flags) {
     Hoist.arrays(flags, flags);
-    for (int i = 0, count = 0; i < size; i++) {
+    int count = 0;
+    int i = 0;
+    // Four at once, since a load may wait for the address of the store before it.
+    for (; i + 3 < size; i += 4) {
+      int second = count + flags[i];
+      int third = second + flags[i + 1];
+      int fourth = third + flags[i + 2];
+      int next = fourth + flags[i + 3];
+      flags[count] = i;
+      flags[second] = i + 1;
+      flags[third] = i + 2;
+      flags[fourth] = i + 3;
+      count = next;
+    }
+    for (; i < size; i++) {
       int flag = flags[i];
       flags[count] = i;
       count += flag;

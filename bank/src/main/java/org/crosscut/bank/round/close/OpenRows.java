@@ -1,12 +1,14 @@
 package org.crosscut.bank.round.close;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.RowBatch;
 import org.crosscut.base.Hoist;
@@ -16,77 +18,118 @@ import org.crosscut.base.files.MemorySpill;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.refine.RowSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the own accounts that refinement may look at. One pass of a {@link Sieve} over the
  * share finds them, and copies them to a file of their own, which serves all its turns.
  *
- * <p>Most are {@linkplain Refinement#isSettled settled}, and stay so unless a neighbour leaves
- * their cluster. Those rows <em>sleep</em> until the sweep after that. See journal/the-close.md.
+ * <p>Most are {@linkplain Refinement#isSettled settled}, and stay so until enough of their
+ * neighbours leave their cluster. Those rows <em>sleep</em> in the share. Another pass fetches the
+ * ones that have become unsettled, once they are worth it. See journal/bank-close.md.
  */
 final class OpenRows implements RowSource, AutoCloseable {
   private static final int BATCH_PAIRS = 1 << 15;
+  private static final int[] NO_LABELS = {};
+
+  /** A pass is made for any row in a share of so many pairs, and else for a row in each so many. */
+  private static final int FEW_PAIRS = 1 << 23;
+
+  private static final int PAIRS_A_ROW = 1 << 14;
 
   /** Some rows, with the labels that the hub gave them. Their {@link Sieve#entry}s are stored. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Batch(int[] accounts, int[] labels, int[] start, long offset) {}
 
-  private record OfTile(List<Batch> awake, List<Batch> asleep) {}
-
   private final Pairs pairs;
+  private final @Nullable Survey[] surveys;
+  private final List<List<Batch>> byTile;
   private final MemorySpill file = new MemorySpill();
   private final List<Batch> awake = new ArrayList<>();
-  private final List<Batch> asleep = new ArrayList<>();
   private final Pool<Reader> readers = new Pool<>(Reader::new);
 
   /** This rank's vertices whose labels have changed since the sweep began. */
   private final IntArrayList changed = new IntArrayList();
 
+  /** This range's own vertices that have been awake or unsettled. */
   private final long[] woken;
+
+  /** Those of them whose rows have not been fetched. */
+  private final long[] due;
 
   // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
   final long[] open;
   final long[] busy;
 
+  /** Does what it can without labels, which is a pass. */
   OpenRows(Pairs pairs) {
     this.pairs = pairs;
     this.open = Bits.below(pairs.vertices());
     this.busy = Bits.below(pairs.vertices());
     this.woken = Bits.below(pairs.own());
+    this.surveys = new Survey[pairs.tiles().count()];
+    this.due = Bits.below(pairs.own());
+    this.byTile = new ArrayList<>(Collections.nCopies(surveys.length, List.of()));
+    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, false, open, busy));
+    try {
+      pairs.pass(tile -> {
+        Survey survey = Survey.of(tile);
+        if (tile.isOfGhosts()) sieves.use(sieve -> sift(sieve, tile, survey, NO_LABELS));
+        else surveys[tile.index()] = survey;
+      });
+    } catch (RuntimeException | Error e) {
+      file.close();
+      throw e;
+    }
   }
 
   /** The pass, for labels by vertex. It replaces what an earlier one has found. */
   void find(int[] label, boolean wantsFirmIfBusy) {
-    List<OfTile> byTile =
-        new ArrayList<>(
-            Collections.nCopies(pairs.tiles().count(), new OfTile(List.of(), List.of())));
     Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, wantsFirmIfBusy, open, busy));
-    pairs.pass(tile ->
-        sieves.use(sieve -> {
-          sieve.sift(tile, label);
-          byTile.set(
-              tile.index(),
-              new OfTile(
-                  store(sieve, 0, sieve.awake(), label),
-                  store(sieve, sieve.awake(), sieve.rows(), label)));
-        }));
+    pairs.pass(tile -> {
+      Survey survey = surveys[tile.index()];
+      if (survey != null) sieves.use(sieve -> sift(sieve, tile, survey, label));
+    });
     awake.clear();
-    asleep.clear();
-    byTile.forEach(tile -> awake.addAll(tile.awake));
-    byTile.forEach(tile -> asleep.addAll(tile.asleep));
+    wake(byTile, label);
+    Arrays.fill(woken, 0);
+    for (Batch batch : awake) {
+      for (int v : batch.accounts) if (v < pairs.own()) woken[v >>> 6] |= 1L << v;
+    }
   }
 
-  private List<Batch> store(Sieve sieve, int from, int to, int[] label) {
+  private void sift(Sieve sieve, Tile tile, Survey survey, int[] label) {
+    sieve.sift(tile, survey, label);
+    byTile.set(tile.index(), store(sieve));
+  }
+
+  private void wake(List<List<Batch>> batches, int[] label) {
+    List<Batch> all = batches.stream().flatMap(List::stream).toList();
+    Parallel.forEach(
+        all.size(),
+        i -> {
+          Batch batch = all.get(i);
+          Columns.lookUp(batch.accounts.length, label, batch.accounts, batch.labels);
+        });
+    awake.addAll(all);
+  }
+
+  private List<Batch> store(Sieve sieve) {
+    int to = sieve.rows();
     List<Batch> stored = new ArrayList<>();
     int[] start = sieve.start();
-    for (int first = from, end = from; first < to; first = end) {
+    for (int first = 0, end = 0; first < to; first = end) {
       while (end < to && start[end] - start[first] < BATCH_PAIRS) end++;
       int[] accounts = Arrays.copyOfRange(sieve.accounts(), first, end);
       int[] starts = Arrays.copyOfRange(start, first, end + 1);
-      stored.add(store(accounts, Tables.select(label, accounts), starts, sieve.entries()));
+      stored.add(store(accounts, new int[accounts.length], starts, sieve.entries()));
     }
     return stored;
   }
@@ -140,49 +183,78 @@ final class OpenRows implements RowSource, AutoCloseable {
     }
   }
 
-  /** Copies the rows that have lost a neighbour to those that are awake. */
+  /** Finds the sleeping rows that have lost too much, and perhaps fetches them. */
   @Override
   public void beginSweep(int[] label) {
     long[] gone = Bits.below(pairs.vertices());
     changed.forEach(v -> Bits.add(gone, v));
     changed.clear();
-    List<int[]> left = Parallel.map(awake.size(), i -> leftBehind(awake.get(i), gone, label));
-    long[] waking = Bits.below(pairs.own());
-    for (int v : Collectives.allGather(team(), Tables.join(left))) {
-      waking[v >>> 6] |= 1L << v & ~woken[v >>> 6];
+    LongArrayList[] toEachRank = new LongArrayList[team().size()];
+    Arrays.setAll(toEachRank, _ -> new LongArrayList());
+    Tiles tiles = pairs.tiles();
+    for (long[] some : Parallel.map(awake.size(), i -> leftBehind(awake.get(i), gone, label))) {
+      for (long loss : some) toEachRank[tiles.rankOf(tiles.tileOf(Sieve.target(loss)))].add(loss);
     }
-    Arrays.setAll(woken, word -> woken[word] | waking[word]);
-    Parallel.map(asleep.size(), i -> wake(asleep.get(i), waking)).forEach(awake::addAll);
+    long[][] told =
+        Arrays.stream(toEachRank).map(LongArrayList::toLongArray).toArray(long[][]::new);
+    charge(
+        Arrays.stream(Collectives.exchange(team(), told))
+            .flatMapToLong(Arrays::stream)
+            .filter(loss -> isAsleep(Sieve.target(loss)))
+            .toArray());
+    long rows = Collectives.sum(team(), Marks.count(due));
+    if (rows > 0 && rows * PAIRS_A_ROW >= pairs.count() - FEW_PAIRS) fetch(label);
   }
 
-  /** The own neighbours of some of its rows, in the clusters where those rows began. */
-  private int[] leftBehind(Batch batch, long[] gone, int[] label) {
+  private boolean isAsleep(int vertex) {
+    return Bits.has(open, vertex) && !Bits.has(woken, vertex);
+  }
+
+  /** In a sorted order, so that rounding does not depend on who has found each loss. */
+  private void charge(long[] losses) {
+    LongArrays.radixSort(losses);
+    for (long loss : losses) {
+      int v = Sieve.target(loss);
+      if (!isAsleep(v)) continue;
+      int tile = pairs.tiles().tileOf(v);
+      float[] slack = Objects.requireNonNull(surveys[tile]).slack();
+      if ((slack[v - pairs.tiles().from(tile)] -= Float.intBitsToFloat((int) loss)) < 0) {
+        Bits.add(woken, v);
+        Bits.add(due, v);
+      }
+    }
+  }
+
+  private void fetch(int[] label) {
+    List<List<Batch>> found = new ArrayList<>(Collections.nCopies(surveys.length, List.of()));
+    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, false, open, busy));
+    pairs.pass(tile -> {
+      Survey survey = surveys[tile.index()];
+      if (survey == null) return;
+      sieves.use(sieve -> {
+        sieve.fetch(tile, survey, due);
+        found.set(tile.index(), store(sieve));
+      });
+    });
+    Arrays.fill(due, 0);
+    wake(found, label);
+  }
+
+  /** The entries of some of its rows for own neighbours in the clusters where those rows began. */
+  private long[] leftBehind(Batch batch, long[] gone, int[] label) {
     int[] chosen = choose(batch, gone);
-    IntArrayList left = new IntArrayList();
+    LongArrayList left = new LongArrayList();
     readers.use(reader -> {
-      RowBatch rows = reader.read(batch, chosen);
+      int[] start = new int[chosen.length + 1];
+      long[] entries = reader.gather(batch, chosen, start);
       for (int row = 0; row < chosen.length; row++) {
-        for (int e = rows.start[row], was = batch.labels[chosen[row]];
-            e < rows.start[row + 1];
-            e++) {
-          if (rows.target[e] < pairs.own() && label[rows.target[e]] == was) {
-            left.add(rows.target[e]);
-          }
+        for (int e = start[row], was = batch.labels[chosen[row]]; e < start[row + 1]; e++) {
+          int target = Sieve.target(entries[e]);
+          if (target < pairs.own() && label[target] == was) left.add(entries[e]);
         }
       }
     });
-    return left.toIntArray();
-  }
-
-  private List<Batch> wake(Batch batch, long[] waking) {
-    int[] chosen = choose(batch, waking);
-    if (chosen.length == 0) return List.of();
-    return readers.lend(reader -> {
-      int[] start = new int[chosen.length + 1];
-      long[] entries = reader.gather(batch, chosen, start);
-      int[] accounts = Tables.select(batch.accounts, chosen);
-      return List.of(store(accounts, Tables.select(batch.labels, chosen), start, entries));
-    });
+    return left.toLongArray();
   }
 
   @Override

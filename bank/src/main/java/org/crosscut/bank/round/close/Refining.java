@@ -37,15 +37,26 @@ final class Refining {
     int[] given = new int[post.map().rows()];
     int[] byRow = new int[given.length];
     int[] label = new int[post.map().vertices()];
+    HubPost.Labels assigned;
     pairs.fetch();
-    var _ = post.hearHub(Assignment.TOPIC);
-    progress.stage("labels");
-    HubPost.Labels assigned =
-        hub.receiveLabels(given, label, byVertex -> guessGhosts(pairs, byVertex));
-    progress.stage("refine");
+    try (OpenRows rows = new OpenRows(pairs)) {
+      var _ = post.hearHub(Assignment.TOPIC);
+      progress.stage("labels");
+      assigned = hub.receiveLabels(given, label, byVertex -> guessGhosts(pairs, byVertex));
+      progress.stage("refine");
+      refineInPlace(rows, hub, assigned, beforeSweeps);
+    }
+    post.map().toRows(label, given, byRow);
+    hub.sendChanges(given, byRow);
+    return new Refined(assigned.limit(), byRow, label);
+  }
 
-    try (OpenRows rows = new OpenRows(pairs);
-        Aside<byte[]> holds = new Aside<>("holds", hub::receiveHolds)) {
+  private static void refineInPlace(
+      OpenRows rows, HubPost hub, HubPost.Labels assigned, Runnable beforeSweeps) {
+    Post post = hub.post();
+    int[] label = assigned.byVertex();
+    try (Aside<byte[]> holds =
+        new Aside<>("holds", () -> post.map().toVertices(hub.receiveHolds()))) {
       // The totals come late, so the pass begins on a guess at what they will say.
       boolean hasFirmRows = seemsToHaveAGiant(assigned.byRow());
       rows.find(label, hasFirmRows);
@@ -54,17 +65,8 @@ final class Refining {
       if (!hasFirmRows && Refinement.firmMayBeProcessor(totals)) rows.find(label, true);
       beforeSweeps.run();
       RawRefinement.refineInPlace(
-          rows,
-          label,
-          post.map().toVertices(holds.await()),
-          rows.open,
-          rows.busy,
-          totals,
-          post.spec().seed());
+          rows, label, holds.await(), rows.open, rows.busy, totals, post.spec().seed());
     }
-    post.map().toRows(label, given, byRow);
-    hub.sendChanges(assigned.byRow(), byRow);
-    return new Refined(assigned.limit(), byRow, label);
   }
 
   /** Whether a third of a sample has one label. */

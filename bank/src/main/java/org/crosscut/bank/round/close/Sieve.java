@@ -10,14 +10,10 @@ import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.refine.Refinement;
 
 /**
- * Finds the {@link OpenRows} of a tile, and holds them until its next: first those that are awake,
- * and then the others. An instance is one thread's. Its arrays go by a vertex's place in the tile.
+ * Finds the {@link OpenRows} of a tile, and holds those that are awake until its next. An instance
+ * is one thread's. Its arrays go by a vertex's place in the tile.
  */
 final class Sieve {
-  // What becomes of a row. The lowest bit says whether it is wanted.
-  private static final byte AWAKE = 1;
-  private static final byte ASLEEP = 3;
-
   private final int busyFrom;
   private final boolean wantsFirmIfBusy;
   private final long[] open;
@@ -27,20 +23,20 @@ final class Sieve {
   private final int[] differs = new int[Tile.CHUNK];
   private final int[] scratch = new int[Tile.CHUNK];
 
-  /** Its weight inside its cluster, and then that outside. */
-  private float[] sums = {};
+  /** Its weight outside its cluster. */
+  private float[] outside = {};
 
-  /** Its pairs, and then where the next goes. */
+  /** Where its next entry goes. */
   private int[] next = {};
 
-  private byte[] fate = {};
+  /** One if its row is wanted. */
+  private byte[] wanted = {};
 
   // By wanted row.
   private int[] accounts = {};
   private int[] start = {0};
 
   private long[] entries = {};
-  private int awake;
   private int rows;
 
   /** It adds to both sets, which are by vertex. */
@@ -55,33 +51,51 @@ final class Sieve {
     return (long) target << Integer.SIZE | weightBits;
   }
 
-  void sift(Tile tile, int[] label) {
+  static int target(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  /** Also fills the survey's slack. A tile of ghosts needs no labels. */
+  void sift(Tile tile, Survey survey, int[] label) {
     int from = tile.from();
     int vertices = tile.to() - from;
+    begin(survey);
+    Arrays.fill(outside, 0, vertices, 0);
+    while (!tile.isOfGhosts() && tile.next()) {
+      Columns.lookUp(tile.size(), label, tile.far, differs);
+      Columns.lookUp(tile.size(), label, tile.near, scratch);
+      compareInPlace(tile.size(), scratch, differs);
+      tile.keepInPlace(Columns.listInPlace(tile.size(), differs), differs);
+      add(tile.size(), tile.near, from, tile.weight, outside);
+      if (tile.isInside()) add(tile.size(), tile.far, from, tile.weight, outside);
+    }
+    choose(from, survey, tile.isOfGhosts() || wantsFirmIfBusy);
+    copyWanted(tile);
+  }
+
+  /** Takes the rows of the vertices in a set instead. */
+  void fetch(Tile tile, Survey survey, long[] vertices) {
+    begin(survey);
+    for (int v = tile.from(); v < tile.to(); v++) {
+      wanted[v - tile.from()] = (byte) (vertices[v >>> 6] >>> v & 1);
+    }
+    copyWanted(tile);
+  }
+
+  private void begin(Survey survey) {
+    int vertices = survey.length().length;
     if (next.length < vertices) {
       next = new int[vertices];
-      sums = new float[2 * vertices];
-      fate = new byte[vertices];
+      outside = new float[vertices];
+      wanted = new byte[vertices];
       accounts = new int[vertices];
       start = new int[vertices + 1];
     }
-    Arrays.fill(next, 0, vertices, 0);
-    Arrays.fill(sums, 0, 2 * vertices, 0);
-    Arrays.fill(differs, 0);
-    while (tile.next()) {
-      if (!tile.isOfGhosts()) {
-        Columns.lookUp(tile.size(), label, tile.near, scratch);
-        Columns.lookUp(tile.size(), label, tile.far, differs);
-        compareInPlace(tile.size(), scratch, differs);
-      }
-      add(tile.size(), tile.near, from, tile.weight);
-      if (tile.isInside()) add(tile.size(), tile.far, from, tile.weight);
-    }
-    choose(from, vertices, tile.isOfGhosts() || wantsFirmIfBusy);
-    rows = 0;
-    layOut(from, vertices, AWAKE);
-    awake = rows;
-    layOut(from, vertices, ASLEEP);
+    System.arraycopy(survey.length(), 0, next, 0, vertices);
+  }
+
+  private void copyWanted(Tile tile) {
+    layOut(tile.from(), tile.to() - tile.from());
     entries = LongArrays.grow(entries, start[rows], 0);
     for (tile.rewind(); rows > 0 && tile.next(); ) {
       copy(tile, tile.near, tile.far);
@@ -96,27 +110,22 @@ final class Sieve {
     }
   }
 
-  private void add(int size, int[] end, int from, float[] weight) {
-    int[] outside = differs;
-    float[] byPlace = sums;
-    int[] counts = next;
-    Hoist.arrays(end, outside, byPlace, counts, weight);
-    for (int i = 0; i < size; i++) {
-      int place = end[i] - from;
-      byPlace[2 * place + outside[i]] += weight[i];
-      counts[place]++;
-    }
+  private static void add(int size, int[] end, int from, float[] weight, float[] byPlace) {
+    Hoist.arrays(end, weight, byPlace);
+    for (int i = 0; i < size; i++) byPlace[end[i] - from] += weight[i];
   }
 
-  private void choose(int from, int vertices, boolean wantsAllBusy) {
+  private void choose(int from, Survey survey, boolean wantsAllBusy) {
+    int vertices = survey.length().length;
     long word = 0;
     for (int place = 0; place < vertices; place++) {
-      float inside = sums[2 * place];
-      float all = inside + sums[2 * place + 1];
+      float all = survey.weight()[place];
+      float inside = all - outside[place];
       int isOpen = Refinement.isFirm(inside, all) ? 0 : 1;
-      fate[place] = (byte) (-isOpen & (Refinement.isSettled(inside, all) ? ASLEEP : AWAKE));
+      wanted[place] = (byte) (Refinement.isSettled(inside, all) ? 0 : 1);
+      survey.slack()[place] = (float) Refinement.slack(inside, all);
       if (next[place] > busyFrom && (wantsAllBusy || isOpen > 0)) {
-        fate[place] = AWAKE;
+        wanted[place] = 1;
         Bits.add(busy, from + place);
       }
       word |= (long) isOpen << (from + place);
@@ -127,13 +136,13 @@ final class Sieve {
     }
   }
 
-  private void layOut(int from, int vertices, byte chosen) {
-    int first = rows;
-    for (int place = 0; place < vertices && rows < accounts.length; place++) {
+  private void layOut(int from, int vertices) {
+    rows = 0;
+    for (int place = 0; place < vertices; place++) {
       accounts[rows] = from + place;
-      rows += ((fate[place] ^ chosen) - 1) >>> 31;
+      rows += wanted[place];
     }
-    for (int row = first; row < rows; row++) {
+    for (int row = 0; row < rows; row++) {
       int place = accounts[row] - from;
       start[row + 1] = start[row] + next[place];
       next[place] = start[row];
@@ -142,14 +151,9 @@ final class Sieve {
 
   private void copy(Tile tile, int[] end, int[] other) {
     int from = tile.from();
-    byte[] fates = fate;
     int[] chosen = scratch;
-    Hoist.arrays(end, fates, chosen);
-    int count = 0;
-    for (int i = 0, size = tile.size(); i < size; i++) {
-      chosen[count] = i;
-      count += fates[end[i] - from] & 1;
-    }
+    flag(tile.size(), end, from, wanted, chosen);
+    int count = Columns.listInPlace(tile.size(), chosen);
     int[] places = next;
     long[] into = entries;
     int[] weightBits = tile.weightBits;
@@ -160,8 +164,9 @@ final class Sieve {
     }
   }
 
-  int awake() {
-    return awake;
+  private static void flag(int size, int[] end, int from, byte[] byPlace, int[] flags) {
+    Hoist.arrays(end, byPlace, flags);
+    for (int i = 0; i < size; i++) flags[i] = byPlace[end[i] - from];
   }
 
   int rows() {
