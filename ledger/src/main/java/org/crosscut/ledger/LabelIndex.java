@@ -16,6 +16,7 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Ring.Flow;
 import org.crosscut.ledger.Ring.Pair;
 import org.crosscut.ledger.store.BlockFile;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the file that makes a {@link LabelTable} of its parts, and that holds its rings. */
 public final class LabelIndex {
@@ -29,6 +30,14 @@ public final class LabelIndex {
    */
   public record Rings(List<Member> members, List<Pair> pairs, List<Flow> flows) {}
 
+  /**
+   * What only level 4 has.
+   *
+   * @param ids by the label in a {@linkplain LabelPart#packedLabelsFile part}, its cluster
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Clusters(int[] ids, List<LabelTable.Rounding> roundings) {}
+
   private record Seat(int candidate, Ring ring, int place) {}
 
   private LabelIndex() {}
@@ -37,7 +46,7 @@ public final class LabelIndex {
    * The bytes depend neither on the members' order nor on their numbers.
    *
    * @param files the content names of each part's names and then its labels, part by part
-   * @param roundings empty below level 4
+   * @param clusters null below level 4, where the parts have the clusters themselves
    * @param checksums by which the next round tells whose payments have changed; may be empty
    * @param ringMemory the members of earlier rings, for the next round; may be empty
    */
@@ -46,7 +55,7 @@ public final class LabelIndex {
       int accounts,
       List<String> files,
       Rings all,
-      List<LabelTable.Rounding> roundings,
+      @Nullable Clusters clusters,
       byte[] checksums,
       byte[] ringMemory) {
     Map<Integer, Ring> rings = byCandidate(all);
@@ -60,14 +69,17 @@ public final class LabelIndex {
     }
     out.writeVarLong(round).writeVarInt(accounts).writeVarInt(LabelPart.buckets(accounts));
     out.writeInts(new IntArrayList(rings.keySet()).toIntArray());
-    if (!roundings.isEmpty()) out.writeVarInt(roundings.size());
-    roundings.forEach(
-        one -> out.writeVarInt(one.cluster()).writeDouble(one.volume()).writeDouble(one.cut()));
+    if (clusters != null) {
+      out.writeVarInt(clusters.roundings.size());
+      clusters.roundings.forEach(
+          one -> out.writeVarInt(one.cluster()).writeDouble(one.volume()).writeDouble(one.cut()));
+      out.writeInts(clusters.ids);
+    }
     files.forEach(out::writeString);
     ends.add(out.size());
     byte[] blocks = out.toArray();
     List<BlockFile.Index> index = List.of(BlockFile.Index.of(blocks, ends.toIntArray()));
-    int version = roundings.isEmpty() ? LabelTable.UNROUNDED_VERSION : LabelTable.INDEX_VERSION;
+    int version = clusters == null ? LabelTable.UNROUNDED_VERSION : LabelTable.INDEX_VERSION;
     return Packed.join(blocks, BlockFile.ending(LabelTable.FORMAT, version, index));
   }
 

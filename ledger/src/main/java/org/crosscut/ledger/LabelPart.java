@@ -96,10 +96,22 @@ public final class LabelPart {
 
   /** Most of the part's bytes, and known long before the labels. */
   public byte[] namesFile() {
-    return file(LabelTable.NAMES_FORMAT, blocks, blockEnds);
+    return file(LabelTable.NAMES_FORMAT, LabelTable.VERSION, blocks, blockEnds);
   }
 
   /** {@code candidate} has each ring candidate, or {@link LabelTable#NO_CANDIDATE}. */
+  public static byte[] packedLabelsFile(int[] bucketEnds, int[] label, int[] candidate) {
+    ByteWriter out = new ByteWriter(2 * label.length);
+    int[] blockEnds = new int[bucketEnds.length];
+    for (int bucket = 0, from = 0; bucket < bucketEnds.length; from = bucketEnds[bucket++]) {
+      LabelBlock.write(label, candidate, from, bucketEnds[bucket], out);
+      blockEnds[bucket] = out.size();
+    }
+    return file(
+        LabelTable.LABELS_FORMAT, LabelTable.PACKED_LABELS_VERSION, out.toArray(), blockEnds);
+  }
+
+  /** The same below level 4. */
   public static byte[] labelsFile(int[] bucketEnds, int[] cluster, int[] candidate) {
     ByteWriter out = new ByteWriter(3 * cluster.length);
     int[] blockEnds = new int[bucketEnds.length];
@@ -108,12 +120,12 @@ public final class LabelPart {
         Bucket.writeLabel(cluster[place], candidate[place], out);
       blockEnds[bucket] = out.size();
     }
-    return file(LabelTable.LABELS_FORMAT, out.toArray(), blockEnds);
+    return file(LabelTable.LABELS_FORMAT, LabelTable.VERSION, out.toArray(), blockEnds);
   }
 
-  private static byte[] file(String format, byte[] blocks, int[] blockEnds) {
+  private static byte[] file(String format, int version, byte[] blocks, int[] blockEnds) {
     List<BlockFile.Index> index = List.of(BlockFile.Index.of(blocks, blockEnds));
-    return Packed.join(blocks, BlockFile.ending(format, LabelTable.VERSION, index));
+    return Packed.join(blocks, BlockFile.ending(format, version, index));
   }
 
   /**

@@ -39,19 +39,19 @@ import org.jspecify.annotations.Nullable;
  * Index      = Checksums RingMemory {@link Ring}{candidates} Header   one block each
  * NamesFile  = Names{buckets / parts}
  * LabelsFile = Labels{buckets / parts}
- * Header     = round:varint size:varint buckets:varint candidates:ints Roundings Part*
+ * Header     = round:varint size:varint buckets:varint candidates:ints Roundings ids:ints Part*
  * Roundings  = count:varint (cluster:varint volume:f64 cut:f64){count}
  * Part       = namesFile:string labelsFile:string       their SHA-256s
  * Names      = {@link NameBlock}                              the buckets are equal ranges of {@link #hash}
- * Labels     = Label*                                   one for each of the bucket's names
- * Label      = cluster:varint candidatePlusOne:varint
+ * Labels     = {@link LabelBlock}                             one label for each of the bucket's names
  * </pre>
  *
- * <p>The index has version 6, or 5 if it has no roundings, and the parts 4. An index of version 4
- * has no ring memory and no packed names, and may have no checksums. Earlier versions are one file,
- * whose header has no parts. Version 3 is {@code Names{buckets} Labels{buckets} Ring{candidates}
- * Header}. Version 2 is {@code Header Bucket{buckets} Ring{candidates}}, where a bucket has each
- * name and then its label.
+ * <p>The index has version 6, the names 4 and the labels 5. An index of version 5 has no roundings
+ * or ids, and labels of version 4, each {@code cluster:varint candidatePlusOne:varint}. An index of
+ * version 4 has no ring memory and no packed names, and may have no checksums. Earlier versions are
+ * one file, whose header has no parts. Version 3 is {@code Names{buckets} Labels{buckets}
+ * Ring{candidates} Header}. Version 2 is {@code Header Bucket{buckets} Ring{candidates}}, where a
+ * bucket has each name and then its label.
  *
  * <p>The order depends on the names alone, so a table gives away nothing about pseudonyms.
  */
@@ -64,6 +64,7 @@ public final class LabelTable {
   static final int INDEX_VERSION = 6;
   static final int UNROUNDED_VERSION = 5;
   static final int VERSION = 4;
+  static final int PACKED_LABELS_VERSION = 5;
   private static final int ONE_FILE_VERSION = 3;
   private static final int INTERLEAVED_VERSION = 2;
 
@@ -80,6 +81,9 @@ public final class LabelTable {
   private final int size;
   private final int buckets;
   private final int[] candidates;
+
+  /** By stored label, its cluster. */
+  private final int[] ids;
 
   /** Each part's names and then its labels. */
   private final List<BlockFile> parts = new ArrayList<>();
@@ -99,9 +103,11 @@ public final class LabelTable {
     for (int count = version > UNROUNDED_VERSION ? header.readVarInt() : 0; count > 0; count--) {
       roundings.add(new Rounding(header.readVarInt(), header.readDouble(), header.readDouble()));
     }
+    ids = version == INDEX_VERSION ? header.readInts() : new int[0];
+    int ofLabels = version == INDEX_VERSION ? PACKED_LABELS_VERSION : VERSION;
     while (header.remaining() > 0) {
       parts.add(new BlockFile(NAMES_FORMAT, VERSION, files.apply(header.readString())));
-      parts.add(new BlockFile(LABELS_FORMAT, VERSION, files.apply(header.readString())));
+      parts.add(new BlockFile(LABELS_FORMAT, ofLabels, files.apply(header.readString())));
     }
   }
 
@@ -300,8 +306,10 @@ public final class LabelTable {
       default -> {
         int aPart = buckets / (parts.size() / 2);
         int names = 2 * (bucket / aPart);
+        byte[] labels = parts.get(names + 1).block(bucket % aPart);
         yield List.of(
-            parts.get(names).block(bucket % aPart), parts.get(names + 1).block(bucket % aPart));
+            parts.get(names).block(bucket % aPart),
+            version == INDEX_VERSION ? LabelBlock.plain(labels, ids) : labels);
       }
     };
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import de.siegmar.fastcsv.reader.CsvReader;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
@@ -44,6 +45,13 @@ class LabelTableTest {
 
   /** The index, and then each part's names and labels. */
   static List<byte[]> encode(List<Label> labels, List<Pair> pairs) {
+    return encode(labels, pairs, true);
+  }
+
+  private static List<byte[]> encode(List<Label> labels, List<Pair> pairs, boolean isPacked) {
+    int[] ids =
+        labels.stream().mapToInt(l -> ~l.cluster()).distinct().sorted().map(n -> ~n).toArray();
+    Int2IntMap labelOfId = new Int2IntOpenHashMap(ids, IntStream.range(0, ids.length).toArray());
     List<byte[]> files = new ArrayList<>();
     for (int[] accounts : parts(names(labels))) {
       LabelPart part = new LabelPart(labels.size(), names(labels).select(accounts));
@@ -51,7 +59,11 @@ class LabelTableTest {
       int[] candidates = IntStream.of(sorted).map(n -> labels.get(n).candidate()).toArray();
       int[] clusters = IntStream.of(sorted).map(n -> labels.get(n).cluster()).toArray();
       files.add(part.namesFile());
-      files.add(LabelPart.labelsFile(part.bucketEnds(), clusters, candidates));
+      int[] stored = IntStream.of(clusters).map(labelOfId).toArray();
+      files.add(
+          isPacked
+              ? LabelPart.packedLabelsFile(part.bucketEnds(), stored, candidates)
+              : LabelPart.labelsFile(part.bucketEnds(), clusters, candidates));
     }
     List<LabelIndex.Member> members = new ArrayList<>();
     for (int n = 0; n < labels.size(); n++) {
@@ -69,10 +81,26 @@ class LabelTableTest {
             labels.size(),
             names,
             new LabelIndex.Rings(members, pairs, List.of()),
-            List.of(),
+            isPacked ? new LabelIndex.Clusters(ids, List.of()) : null,
             new byte[0],
             new byte[0]));
     return files;
+  }
+
+  @Test
+  void bothLevelsTablesReadAlikeAndPackedLabelsAreSmaller() {
+    List<Label> labels =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> new Label("a" + n, n * 7919 % 2000, n % 97 == 0 ? n % 300 : -1))
+            .toList();
+    List<byte[]> packed = encode(labels, List.of(), true);
+    List<byte[]> plain = encode(labels, List.of(), false);
+    for (List<byte[]> files : List.of(packed, plain)) {
+      LabelTable table = LabelTable.of(files);
+      labels.forEach(label -> assertEquals(label, table.find(label.account()).orElseThrow()));
+    }
+    assertArrayEquals(LabelTable.of(plain).excerpt(1, 3), LabelTable.of(packed).excerpt(1, 3));
+    assertTrue(packed.getLast().length < 0.6 * plain.getLast().length);
   }
 
   private static Names names(List<Label> labels) {

@@ -29,6 +29,11 @@ public final class NameBins implements AutoCloseable {
    */
   public interface Dealer {
     int binOf(int tag, byte[] name, int from, int to);
+
+    /** If not, the bin has its tags with empty names. */
+    default boolean keepsNamesIn(int bin) {
+      return true;
+    }
   }
 
   /** A bin's names, in the order of their ids. */
@@ -111,18 +116,22 @@ public final class NameBins implements AutoCloseable {
     private final Dealer dealer;
     private final byte[][] byBin;
     private final int[] sizes;
+    private final int[] lengthMask;
     private byte[] joined = {};
 
     Tray(int bins, Dealer dealer) {
       this.dealer = dealer;
       this.byBin = new byte[bins][0];
       this.sizes = new int[bins];
+      this.lengthMask =
+          IntStream.range(0, bins).map(b -> dealer.keepsNamesIn(b) ? -1 : 0).toArray();
     }
 
     @Override
-    public void visit(int tag, byte[] name, int from, int to) {
-      int bin = dealer.binOf(tag, name, from, to);
+    public void visit(int tag, byte[] name, int from, int end) {
+      int bin = dealer.binOf(tag, name, from, end);
       if (bin < 0) return;
+      int to = from + (end - from & lengthMask[bin]);
       int size = sizes[bin];
       int needed = size + Long.BYTES + to - from;
       if (needed > byBin[bin].length) byBin[bin] = Arrays.copyOf(byBin[bin], needed + needed / 2);

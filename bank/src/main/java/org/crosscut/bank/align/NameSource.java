@@ -77,9 +77,12 @@ public final class NameSource implements AutoCloseable {
     int first = firstId(page);
     int[] places = new int[firstId(page + 1) - first];
     int[] tags = new int[places.length];
+    // In a loop of its own, so that the misses of the cache overlap.
+    for (int place = 0; place < tags.length; place++)
+      tags[place] = tagOfId.applyAsInt(first + place);
     int count = 0;
-    for (int place = 0; place < places.length; place++) {
-      int tag = tagOfId.applyAsInt(first + place);
+    for (int place = 0; place < tags.length; place++) {
+      int tag = tags[place];
       places[count] = place;
       tags[count] = tag;
       count += ~tag >>> 31;

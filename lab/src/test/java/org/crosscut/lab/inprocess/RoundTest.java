@@ -144,7 +144,7 @@ class RoundTest extends Rounds {
   /** Each index's last block. The others are rings. */
   private static List<ByteBuffer> headers(Result result) {
     return indexes(result).stream()
-        .map(index -> new BlockFile("crosscut.labels", 5, MemorySegment.ofBuffer(index)))
+        .map(index -> new BlockFile("crosscut.labels", 6, MemorySegment.ofBuffer(index)))
         .map(blocks -> ByteBuffer.wrap(blocks.block(blocks.count() - 1)))
         .toList();
   }

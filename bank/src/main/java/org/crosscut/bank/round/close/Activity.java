@@ -6,7 +6,9 @@ import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.Watchlist;
 
@@ -26,6 +28,7 @@ final class Activity {
   /** A bank is quiet if at most half of its buckets in use have changed, or only so many. */
   private static final int FEW_CHANGES = 256;
 
+  private final Team team;
   private final RowMap map;
   private final int[] keyOfRow;
   private final short[] sums;
@@ -38,10 +41,11 @@ final class Activity {
   /**
    * Collective.
    *
-   * @param keyOfRow a lasting hash of its name
+   * @param keyOfRow a lasting hash of its name at one range, and zero at the others
    * @param earlier empty if there is nothing to compare with
    */
   Activity(Post post, int[] keyOfRow, Residue residue, NonMembers nonMembers, byte[] earlier) {
+    this.team = post.team();
     this.map = post.map();
     this.keyOfRow = keyOfRow;
     long wanted = Long.highestOneBit((long) BUCKETS_A_SEAT * map.seats());
@@ -50,21 +54,28 @@ final class Activity {
       own[bucket & own.length - 1] +=
           (char) (residue.checksum(bucket) + nonMembers.checksum(bucket));
     }
-    long[] all = Collectives.sum(post.team(), own);
+    for (int[] ofPeer : Parallel.map(post.spec().hub(), peer -> paid(post, peer, own.length))) {
+      for (int bucket = 0; bucket < own.length; bucket++) own[bucket] += (char) ofPeer[bucket];
+    }
+    long[] all = Collectives.sum(team, own);
     this.sums = new short[all.length];
     for (int bucket = 0; bucket < all.length; bucket++) {
       sums[bucket] = (short) all[bucket];
-    }
-    for (int peer = 0; peer < post.spec().hub(); peer++) {
-      int number = post.spec().numberOf(peer);
-      for (int key : Tables.select(keyOfRow, map.paid(peer))) {
-        sums[key & sums.length - 1] += (short) Hashing.mix(number, key);
-      }
     }
     short[] before = new short[earlier.length / Short.BYTES];
     ByteBuffer.wrap(earlier).asShortBuffer().get(before);
     this.changed = new boolean[Math.min(sums.length, before.length)];
     this.isQuiet = before.length > 0 && compare(folded(before), folded(sums));
+  }
+
+  /** By bucket, this range's part of the checksums of the rows that a peer pays. */
+  private int[] paid(Post post, int peer, int buckets) {
+    int[] parts = new int[buckets];
+    int number = post.spec().numberOf(peer);
+    for (int key : Tables.select(keyOfRow, map.paid(peer))) {
+      parts[key & buckets - 1] += (int) Hashing.mix(number, key) & (key | -key) >> 31;
+    }
+    return parts;
   }
 
   private short[] folded(short[] table) {
@@ -92,20 +103,22 @@ final class Activity {
     return isQuiet;
   }
 
-  /** Of a quiet bank, the tallies that have a changed seat, ascending. */
+  /** Of a quiet bank, the tallies that have a changed seat, ascending. Collective. */
   int[] touchedIn(Watchlist list) {
     int[] ids = map.idsOf(list.seats());
-    return IntStream.range(0, ids.length)
-        .filter(i -> isTouched(list.seats()[i], ids[i]))
-        .map(i -> list.tally()[i])
-        .sorted()
-        .distinct()
-        .toArray();
+    int[] here =
+        IntStream.range(0, ids.length)
+            .filter(i -> isTouched(list.seats()[i], ids[i]))
+            .map(i -> list.tally()[i])
+            .toArray();
+    return IntStream.of(Collectives.allGather(team, here)).sorted().distinct().toArray();
   }
 
   private boolean isTouched(int seat, int id) {
     return (id >= 0 && changed[Residue.keyOf(id) & changed.length - 1])
-        || (seat < map.rows() && changed[keyOfRow[seat] & changed.length - 1]);
+        || (seat < map.rows()
+            && keyOfRow[seat] != 0
+            && changed[keyOfRow[seat] & changed.length - 1]);
   }
 
   /** For the next round. */

@@ -19,11 +19,10 @@ import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Progress;
-import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelIndex.Member;
-import org.crosscut.ledger.LabelTable;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.ClusterSums;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
 public record Closing(Share share, Post post, Voters voters, Progress progress, Brief brief) {
   /** What the table's index has of the last passes. The rings are right at rank 0 only. */
-  private record Kept(LabelIndex.Rings rings, List<LabelTable.Rounding> roundings) {}
+  private record Kept(LabelIndex.Rings rings, LabelIndex.@Nullable Clusters clusters) {}
 
   /**
    * The labels are stored while the hub checks the sums. Collective.
@@ -46,16 +45,19 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
   public Optional<BankResult> run() {
     Brief.Earlier earlier = brief.earlier();
     progress.stage("label table");
-    post.map().prepareClose();
     try (TableDraft table =
-        new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
+        new TableDraft(post, voters, earlier == null ? null : earlier.table(), progress)) {
+      long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
+      new HubPost(post).sendEarlierLabels(since, table.earlierLabels());
+      table.storeNames();
+      post.map().prepareClose();
       NonMembers nonMembers = new NonMembers(post, voters, share.residue());
       post.tellHub(
           Watchlist.NON_MEMBERS_TOPIC, () -> Watchlist.encodeHasNonMembers(nonMembers.hasAny()));
       byte[] checksums = earlier == null ? new byte[0] : earlier.checksums();
       Activity activity =
           new Activity(post, table.lastingKeys(), share.residue(), nonMembers, checksums);
-      tellEarlier(earlier, table, activity.isQuiet());
+      if (earlier != null) tellEarlierRings(table, activity.isQuiet());
       List<String> audit = post.spec().audit() ? storePseudonyms() : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
       Kept kept = refine(table, activity, nonMembers, RingMemory.decode(memory));
@@ -70,17 +72,14 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
               post.map().rows(),
               files,
               kept.rings,
-              kept.roundings,
+              kept.clusters,
               activity.checksums(),
               memory);
       return Optional.of(new BankResult(index, files, List.of(), audit));
     }
   }
 
-  private void tellEarlier(Brief.@Nullable Earlier earlier, TableDraft table, boolean isQuiet) {
-    long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
-    new HubPost(post).sendEarlierLabels(since, table.earlierLabels());
-    if (earlier == null) return;
+  private void tellEarlierRings(TableDraft table, boolean isQuiet) {
     Int2IntMap ring = table.earlierRings();
     int[] members =
         ring.keySet().intStream().sorted().flatMap(r -> IntStream.of(r, ring.get(r))).toArray();
@@ -103,11 +102,11 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
     HubPost hub = new HubPost(post);
     try (Aside<Watchlist> listed =
             new Aside<>("watchlist", () -> hub.receiveWatchlist(Watchlist.TOPIC));
-        Aside<RingEvidence> begun =
+        Aside<RingEvidence> evidence =
             after(
                 listed,
                 "members' payments",
-                list -> new RingEvidence(post, voters, list.seats(), share.residue()));
+                list -> new RingEvidence(post, voters, list.seats(), share));
         Aside<byte[]> names =
             after(
                 listed,
@@ -116,35 +115,32 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
       Refining.Refined labels = Refining.run(share.pairs(), hub, nonMembers::screen, progress);
       progress.stage("sums");
       if (activity.isQuiet()) {
-        Watchlist probe = hub.receiveWatchlist(Watchlist.PROBE_TOPIC);
-        post.tellHub(
-            Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(activity.touchedIn(probe)));
+        int[] touched = activity.touchedIn(hub.receiveWatchlist(Watchlist.PROBE_TOPIC));
+        post.tellHub(Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(touched));
       }
-      hub.receiveChanges(labels.byVertex());
       Watchlist list = listed.await();
+      Int2IntMap candidateOfRow = candidateOfRow(list);
+      int[] byRow = labels.byRow();
+      boolean indexHasIds = post.spec().level() >= Levels.FOURTH;
+      if (indexHasIds) table.storeLabels(byRow, null, candidateOfRow);
+      int[] sizes = ShareSums.sizes(byRow, labels.limit());
+      hub.receiveChanges(labels.byVertex());
       ShareSums sums =
           new ShareSums(share.pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
-      try (Aside<RingEvidence> evidence =
-          after(
-              begun,
-              "payers' payments",
-              some ->
-                  some.withPayers(
-                      sums.payersOfWatchedGhosts().map(v -> post.map().seatOfVertex()[v])))) {
-        double[] fields = new double[TallySums.FIELDS * list.tallies()];
-        double[] parts = new double[fields.length];
-        nonMembers.addTo(list, fields, parts);
-        post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
-        int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
-        int[] idOfRow = Tables.select(ids, labels.byRow());
-        ShareSums.OfClusters clusters = sums.ofClusters(post.spec(), ids, idOfRow);
-        post.tellHub(ClusterSums.TOPIC, () -> clusters.told().encode(ids.length));
-        progress.stage("rings");
-        List<Member> members = table.label(idOfRow, candidateOfRow(list), names::await, progress);
-        post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
-        return new Kept(
-            evidence.await().conclude(members, brief.incomeKey()), clusters.roundings());
-      }
+      double[] fields = new double[TallySums.FIELDS * list.tallies()];
+      double[] parts = new double[fields.length];
+      nonMembers.addTo(list, fields, parts);
+      post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
+      int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
+      if (!indexHasIds) table.storeLabels(byRow, ids, candidateOfRow);
+      ShareSums.OfClusters clusters = sums.ofClusters(post.spec(), ids, sizes);
+      post.tellHub(ClusterSums.TOPIC, () -> clusters.told().encode(ids.length));
+      progress.stage("rings");
+      List<Member> members = table.members(row -> ids[byRow[row]], candidateOfRow, names.await());
+      post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
+      return new Kept(
+          evidence.await().conclude(members, brief.incomeKey()),
+          indexHasIds ? new LabelIndex.Clusters(ids, clusters.roundings()) : null);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.crosscut.bank.round.close;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -10,9 +13,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.Bits;
-import org.crosscut.bank.round.build.Residue;
+import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.ledger.LabelIndex.Member;
 import org.crosscut.ledger.LabelIndex.Rings;
 import org.crosscut.ledger.Ring.Flow;
@@ -51,8 +57,8 @@ final class RingEvidence {
   /** So do these, which have a watched ghost's seat for a member. */
   private final Map<Long, Flow> credits = new TreeMap<>();
 
-  /** Reads this rank's part of the members' rows. {@code watched} are seats, ascending. */
-  RingEvidence(Post post, Voters voters, int[] watched, Residue residue) {
+  /** Reads this range's part of the rows. {@code watched} are seats, ascending. */
+  RingEvidence(Post post, Voters voters, int[] watched, Share share) {
     this.post = post;
     this.spec = post.spec();
     this.map = post.map();
@@ -64,7 +70,11 @@ final class RingEvidence {
     int[] ids = map.idsOf(watched);
     Arrays.stream(ids).filter(id -> id >= 0).forEach(id -> Bits.add(isWatchedId, id));
     int members = memberRows.size();
-    readPaid(Arrays.stream(ids, 0, members));
+    IntStream payers = payersOfGhosts(share.pairs()).filter(row -> !memberRows.contains(row));
+    readPaid(
+        IntStream.concat(
+            Search.mine(post.team(), Arrays.stream(ids, 0, members)),
+            Arrays.stream(map.idsOf(payers.toArray()))));
     int lastBank = IntStream.range(0, spec.hub()).map(spec::numberOf).max().orElseThrow();
     Search.byShard(
             post.team(),
@@ -72,23 +82,33 @@ final class RingEvidence {
             (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted, lastBank))
         .forEach(this::addReceived);
     for (int i = members; i < watched.length; i++) {
-      credit(watched[i], new Sum(Sum.ZERO.amount(), residue.cancelledTo(ids[i])));
+      credit(watched[i], new Sum(Sum.ZERO.amount(), share.residue().cancelledTo(ids[i])));
     }
   }
 
-  /** Also reads this rank's part of the other rows that pay a watched ghost. */
-  RingEvidence withPayers(IntStream rows) {
-    readPaid(Arrays.stream(map.idsOf(rows.filter(row -> !memberRows.contains(row)).toArray())));
-    return this;
+  /** The rows of this range's accounts that pay a watched ghost, with repeats. */
+  private IntStream payersOfGhosts(Pairs pairs) {
+    long[] isWatched = Bits.below(pairs.vertices());
+    Arrays.stream(watched, memberRows.size(), watched.length)
+        .forEach(seat -> Bits.add(isWatched, map.vertexOf(seat)));
+    IntList payers = IntLists.synchronize(new IntArrayList());
+    if (memberRows.size() < watched.length) {
+      pairs.pass(tile -> {
+        while (tile.next(Tile.GHOSTS)) {
+          for (int entry : Bits.placesOfMembers(isWatched, tile.far, tile.size())) {
+            payers.add(map.seatOfVertex()[tile.near[entry]]);
+          }
+        }
+      });
+    }
+    return payers.intStream();
   }
 
   private void readPaid(IntStream ids) {
     Shards.PairTest matters =
         (payer, payee) -> Bits.has(isWatchedId, payer) || Bits.has(isWatchedId, payee);
     Search.byShard(
-            post.team(),
-            ids,
-            (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
+            Team.SOLO, ids, (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
         .forEach(this::addPaid);
   }
 

@@ -21,6 +21,12 @@ final class Search {
     return IntStream.range(readers.first(team.rank()), readers.first(team.rank() + 1)).toArray();
   }
 
+  /** Those of the ids that are in this range's shards. */
+  static IntStream mine(Team team, IntStream ids) {
+    int[] shards = shardsOf(team);
+    return ids.filter(id -> id >= 0 && Arrays.binarySearch(shards, id % Snapshot.SHARDS) >= 0);
+  }
+
   /** What is found in each shard that has any of the ids, in order. Those below 0 are ignored. */
   static <T> List<T> byShard(Team team, IntStream ids, BiFunction<Integer, Wanted, List<T>> find) {
     List<IntArrayList> ofShard = Stream.generate(IntArrayList::new).limit(Snapshot.SHARDS).toList();

@@ -4,14 +4,18 @@ import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Levels;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.ledger.LabelTable.Rounding;
@@ -30,6 +34,8 @@ final class ShareSums {
 
   private static final int A_LABEL = 4;
   private static final int PAIRS = 2;
+  private static final int LEAST_GRAIN = 1 << 18;
+  private static final int MOST_CHUNKS = 8;
 
   private final int own;
   private final Int2IntMap tallyOfVertex;
@@ -66,12 +72,25 @@ final class ShareSums {
     ByteWriter out = new ByteWriter();
     int[] near = new int[Tile.CHUNK];
     int[] far = new int[Tile.CHUNK];
+    int[] others = new int[Tile.CHUNK];
     while (tile.next(Tile.ONCE)) {
       int size = tile.size();
-      if ((lookUp(size, tile.near, label, near) | lookUp(size, tile.far, label, far)) < 0) {
-        sums[PAIRS] -= setWatchedAside(tile, near, far, out);
+      Columns.lookUp(size, label, tile.far, far);
+      Columns.lookUp(size, label, tile.near, near);
+      int usual = usual(size, near) & ~WATCHED;
+      int count = listOthers(size, usual, near, far, others);
+      for (int i = 0; i < count; i++) {
+        int entry = others[i];
+        if ((near[entry] | far[entry]) < 0) {
+          out.writeBoolean(true).writeInt(tile.near[entry]).writeInt(tile.far[entry]);
+          out.writeFloat(tile.weight[entry]);
+        } else {
+          add(sums, near[entry], far[entry], tile.weight[entry]);
+        }
+        tile.weight[entry] = 0;
       }
-      addAll(size, near, far, tile.weight, sums);
+      sums[A_LABEL * usual] += total(size, tile.weight);
+      sums[A_LABEL * usual + PAIRS] += size - count;
     }
     out.writeBoolean(false);
     for (int i = 0; i < sums.length && !tile.isOfGhosts(); i++) {
@@ -81,36 +100,29 @@ final class ShareSums {
     return out.toArray();
   }
 
-  /** Returns the union of the labels' bits. */
-  private static int lookUp(int size, int[] vertex, int[] label, int[] into) {
-    int bits = 0;
-    for (int i = 0; i < size; i++) {
-      into[i] = label[vertex[i]];
-      bits |= into[i];
-    }
-    return bits;
+  /** Most pairs of a chunk lie inside one cluster, whose sum would be a chain of additions. */
+  private static int usual(int size, int[] labels) {
+    return labels[0] == labels[size - 1] ? labels[0] : labels[size / 2];
   }
 
-  /** Leaves so many pairs of no weight inside label 0 in their places. */
-  private static int setWatchedAside(Tile tile, int[] near, int[] far, ByteWriter out) {
-    int count = 0;
-    for (int i = 0; i < tile.size(); i++) {
-      if ((near[i] | far[i]) < 0) {
-        out.writeBoolean(true).writeInt(tile.near[i]).writeInt(tile.far[i]);
-        out.writeFloat(tile.weight[i]);
-        near[i] = 0;
-        far[i] = 0;
-        tile.weight[i] = 0;
-        count++;
-      }
+  /** Lists the entries that do not have this label at both ends, and returns their number. */
+  private static int listOthers(int size, int usual, int[] near, int[] far, int[] entries) {
+    Hoist.arrays(near, far, entries);
+    for (int i = 0; i < size; i++) {
+      int differences = (near[i] ^ usual) | (far[i] ^ usual);
+      entries[i] = (differences | -differences) >>> 31;
     }
-    return count;
+    return Columns.listInPlace(size, entries);
   }
 
-  private static void addAll(int size, int[] near, int[] far, float[] weight, double[] sums) {
-    for (int i = 0; i < size; i++) {
-      add(sums, near[i], far[i], weight[i]);
+  private static double total(int size, float[] weight) {
+    double even = 0;
+    double odd = size % 2 == 0 ? 0 : weight[size - 1];
+    for (int i = 1; i < size; i += 2) {
+      even += weight[i - 1];
+      odd += weight[i];
     }
+    return even + odd;
   }
 
   /** Whether the labels differ is a coin toss, so it takes no branch. */
@@ -135,15 +147,13 @@ final class ShareSums {
   /** What the hub is told, and what the bank keeps to itself. */
   record OfClusters(ClusterSums told, List<Rounding> roundings) {}
 
-  /** {@code ids} gives each label's published id, and {@code idOfRow} each row's. */
-  OfClusters ofClusters(RoundSpec spec, int[] ids, int[] idOfRow) {
+  /** {@code ids} gives each label's published id, and {@code sizes} its rows. */
+  OfClusters ofClusters(RoundSpec spec, int[] ids, int[] sizes) {
     int[] accounts = new int[ids.length];
     double[] inside = new double[ids.length];
     double[] cut = new double[ids.length];
-    for (int id : idOfRow) {
-      accounts[id]++;
-    }
     for (int label = 0; label < ids.length; label++) {
+      accounts[ids[label]] = sizes[label];
       inside[ids[label]] = sums[A_LABEL * label];
       cut[ids[label]] = sums[A_LABEL * label + 1];
     }
@@ -209,10 +219,19 @@ final class ShareSums {
     return TallySums.encode(fields, edges, unwatchedVolume);
   }
 
-  /** The own accounts that pay a watched ghost, with repeats. */
-  IntStream payersOfWatchedGhosts() {
-    return IntStream.range(0, watched.size())
-        .filter(i -> watched.to()[i] >= own && tallyOfVertex.containsKey(watched.to()[i]))
-        .map(i -> watched.from()[i]);
+  /** How many rows have each label. */
+  static int[] sizes(int[] labelOfRow, int limit) {
+    int[] sizes = new int[limit];
+    Parallel.RangeMap<int[]> count =
+        (from, to) -> {
+          int[] counts = new int[limit];
+          for (int row = from; row < to; row++) counts[labelOfRow[row]]++;
+          return counts;
+        };
+    int grain = Math.max(LEAST_GRAIN, Math.ceilDiv(labelOfRow.length, MOST_CHUNKS));
+    for (int[] counts : Parallel.mapRanges(labelOfRow.length, grain, count)) {
+      Arrays.setAll(sizes, label -> sizes[label] + counts[label]);
+    }
+    return sizes;
   }
 }

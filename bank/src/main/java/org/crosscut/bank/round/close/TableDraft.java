@@ -2,14 +2,18 @@ package org.crosscut.bank.round.close;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.align.NameBins;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.Bits;
+import org.crosscut.bank.round.names.PackedLists;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
@@ -18,6 +22,7 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.files.MemorySpill;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -30,38 +35,52 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's {@link LabelTable} in the making. The names are dealt into its parts on disk, and each
- * rank then takes a range of those. They go to the voters while the hub solves, so that only the
+ * range then takes some of those. They go to the voters while the hub solves, so that only the
  * labels are left for the end of the round.
  */
 public final class TableDraft implements AutoCloseable {
-  /** What is kept of a part: its rows in the table's order, and where each bucket ends. */
+  /**
+   * What is kept of a part.
+   *
+   * @param rows in the table's order
+   * @param earlier the packed {@link #earlierLabels} plus one, in the order of ids, for other
+   *     ranges
+   * @param namesAt where its file of names waits
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Part(int number, int[] rows, int[] bucketEnds, String namesFile) {}
+  private record Part(
+      int number, int[] rows, int[] bucketEnds, byte[] earlier, long namesAt, int namesBytes) {}
 
   private final Team team;
   private final RowMap map;
   private final Voters voters;
+  private final Progress progress;
   private final int[] lastingKeys;
+
+  /** One more than its part, or zero if that is another range's. */
   private final byte[] partOfRow;
+
   private final int[] earlierLabels;
   private final Int2IntMap earlierRings = new Int2IntOpenHashMap();
   private final NameBins names;
+  private final MemorySpill namesFiles = new MemorySpill();
   private final List<Part> parts;
+  private @Nullable Aside<List<String>> storingNames;
   private @Nullable Aside<List<String>> storingLabels;
 
   /**
-   * Stores the names, and looks them up in an earlier table. Collective.
+   * Sorts the names, and looks them up in an earlier table. It stores nothing yet. Collective.
    *
    * @param earlier that table's name, if there is one
    */
-  public TableDraft(Post post, Voters voters, @Nullable String earlier) {
+  public TableDraft(Post post, Voters voters, @Nullable String earlier, Progress progress) {
     this.team = post.team();
     this.map = post.map();
     this.voters = voters;
+    this.progress = progress;
     this.lastingKeys = new int[map.rows()];
     this.partOfRow = new byte[map.rows()];
-    this.earlierLabels = new int[map.rows()];
-    Arrays.fill(earlierLabels, -1);
+    this.earlierLabels = new int[earlier == null ? 0 : map.rows()];
     int count = LabelPart.count(map.rows());
     Partition writers = Partition.even(count, team.size());
     int first = writers.first(team.rank());
@@ -71,15 +90,23 @@ public final class TableDraft implements AutoCloseable {
             map.names(),
             map::rowOfId,
             count,
-            (_, name, from, to) -> {
-              int part = Names.rangeOf(LabelTable.hash(name, from, to), count);
-              return part >= first && part < end ? part : -1;
+            new NameBins.Dealer() {
+              @Override
+              public int binOf(int row, byte[] name, int from, int to) {
+                return Names.rangeOf(LabelTable.hash(name, from, to), count);
+              }
+
+              @Override
+              public boolean keepsNamesIn(int part) {
+                return part >= first && part < end;
+              }
             });
     try {
       this.parts = Parallel.mapFewAtOnce(end - first, i -> begin(first + i, earlier));
-      if (team.size() > 1) share(Math.ceilDiv(count, team.size()));
+      if (team.size() > 1 && earlier != null) share(writers);
     } catch (RuntimeException | Error e) {
       names.close();
+      namesFiles.close();
       throw e;
     }
   }
@@ -87,34 +114,51 @@ public final class TableDraft implements AutoCloseable {
   private Part begin(int number, @Nullable String earlier) {
     NameBins.Bin bin = names.read(number);
     LabelPart part = new LabelPart(map.rows(), bin.names());
-    int[] rows = Tables.select(bin.tags(), part.order());
+    int[] order = part.order();
+    int[] rows = Tables.select(bin.tags(), order);
     for (int place = 0; place < rows.length; place++)
       lastingKeys[rows[place]] = (int) part.hash(place);
-    for (int row : rows) partOfRow[row] = (byte) number;
+    for (int row : rows) partOfRow[row] = (byte) (number + 1);
+    byte[] told = {};
     if (earlier != null) {
       Int2IntMap inRings = new Int2IntOpenHashMap();
       int[] clusters = part.clustersIn((one, of) -> voters.excerpt(earlier, one, of), inRings);
-      for (int place = 0; place < rows.length; place++)
-        earlierLabels[rows[place]] = clusters[place];
+      int[] byId = new int[rows.length];
+      for (int place = 0; place < rows.length; place++) byId[order[place]] = clusters[place] + 1;
+      noteEarlier(bin.tags(), byId);
+      if (team.size() > 1) told = PackedLists.ANY.pack(byId, 0, byId.length);
       synchronized (earlierRings) {
         inRings
             .int2IntEntrySet()
             .forEach(member -> earlierRings.put(rows[member.getIntKey()], member.getIntValue()));
       }
     }
-    return new Part(number, rows, part.bucketEnds(), voters.store(number, part.namesFile()));
+    byte[] file = part.namesFile();
+    long at = namesFiles.reserve(file.length);
+    namesFiles.write(at, MemorySegment.ofArray(file));
+    return new Part(number, rows, part.bucketEnds(), told, at, file.length);
   }
 
-  /** A part from each rank at a time, which keeps the messages small. */
-  private void share(int mostParts) {
-    for (int i = 0; i < mostParts; i++) {
-      int[] own = i < parts.size() ? parts.get(i).rows : new int[0];
-      int[] rows = Collectives.allGather(team, own);
-      for (int[] byRow : List.of(lastingKeys, earlierLabels)) {
-        int[] values = Collectives.allGather(team, Tables.select(byRow, own));
-        for (int at = 0; at < rows.length; at++) byRow[rows[at]] = values[at];
-      }
-    }
+  private void noteEarlier(int[] rows, int[] labelsPlusOne) {
+    for (int i = 0; i < rows.length; i++) earlierLabels[rows[i]] = labelsPlusOne[i] - 1;
+  }
+
+  /** Each range knows the rows of all parts, so only the labels travel. */
+  private void share(Partition writers) {
+    ByteWriter out = new ByteWriter();
+    parts.forEach(part -> out.writeBytes(part.earlier));
+    ByteReader in = new ByteReader(Packed.join(Collectives.allGather(team, out.toArray())));
+    List<byte[]> byPart = new ArrayList<>();
+    while (in.remaining() > 0) byPart.add(in.readBytes());
+    Parallel.forEach(
+        byPart.size(),
+        part -> {
+          if (writers.owner(part) == team.rank()) return;
+          int[] rows = names.read(part).tags();
+          int[] labels = new int[rows.length];
+          PackedLists.ANY.unpack(byPart.get(part), labels, 0, labels.length);
+          noteEarlier(rows, labels);
+        });
     int[] members = earlierRings.keySet().intStream().sorted().toArray();
     int[] rings = Arrays.stream(members).map(earlierRings).toArray();
     earlierRings.putAll(
@@ -122,12 +166,12 @@ public final class TableDraft implements AutoCloseable {
             Collectives.allGather(team, members), Collectives.allGather(team, rings)));
   }
 
-  /** By row, a hash of its name that is the same in every round. */
+  /** By row, a hash of its name that is the same in every round; zero if another range has it. */
   int[] lastingKeys() {
     return lastingKeys;
   }
 
-  /** By row, its cluster in the earlier table, or -1. */
+  /** By row, its cluster in the earlier table, or -1. It is empty if there is no such table. */
   int[] earlierLabels() {
     return earlierLabels;
   }
@@ -137,7 +181,30 @@ public final class TableDraft implements AutoCloseable {
     return earlierRings;
   }
 
-  /** Reads this rank's names of some rows, for {@link #label}. Any thread may. */
+  /** Starts to store the names. */
+  void storeNames() {
+    storingNames =
+        storing(
+            "storing names",
+            part -> {
+              byte[] file = new byte[part.namesBytes];
+              namesFiles.read(part.namesAt, MemorySegment.ofArray(file));
+              return file;
+            });
+  }
+
+  private Aside<List<String>> storing(String name, Function<Part, byte[]> file) {
+    return new Aside<>(
+        name,
+        () -> {
+          try (var _ = progress.span(name)) {
+            return Parallel.mapWithWaits(
+                parts.size(), i -> voters.store(parts.get(i).number, file.apply(parts.get(i))));
+          }
+        });
+  }
+
+  /** Reads this range's names of some rows, for {@link #members}. Any thread may. */
   byte[] namesOf(int[] rows) {
     Int2IntMap idOfRow = new Int2IntOpenHashMap(rows, map.nameIdsOf(rows));
     return Packed.join(
@@ -146,46 +213,46 @@ public final class TableDraft implements AutoCloseable {
   }
 
   /**
-   * Starts to store the labels, which are by row, and takes them over. Returns all members of ring
-   * candidates, numbered and ordered by row. Collective.
+   * Starts to store the labels.
    *
-   * @param names waits for the members'
+   * @param ids by label, below level 4; else null, and left to the index
    */
-  List<LabelIndex.Member> label(
-      int[] labels, Int2IntMap candidateOfRow, Supplier<byte[]> names, Progress progress) {
-    candidateOfRow.keySet().forEach(row -> labels[row] = ~labels[row]);
+  void storeLabels(int[] labelOfRow, int @Nullable [] ids, Int2IntMap candidateOfRow) {
+    long[] isMember = Bits.below(labelOfRow.length);
+    candidateOfRow.keySet().forEach(row -> Bits.add(isMember, row));
     storingLabels =
-        new Aside<>(
-            "label-table",
-            () -> {
-              try (var _ = progress.span("storing labels")) {
-                return Parallel.mapWithWaits(
-                    parts.size(), i -> store(parts.get(i), labels, candidateOfRow));
+        storing(
+            "storing labels",
+            part -> {
+              int[] labels = Tables.select(labelOfRow, part.rows);
+              int[] candidates = new int[labels.length];
+              Arrays.fill(candidates, LabelTable.NO_CANDIDATE);
+              for (int place : Bits.placesOfMembers(isMember, part.rows, labels.length)) {
+                candidates[place] = candidateOfRow.get(part.rows[place]);
               }
+              return ids == null
+                  ? LabelPart.packedLabelsFile(part.bucketEnds, labels, candidates)
+                  : LabelPart.labelsFile(part.bucketEnds, Tables.select(ids, labels), candidates);
             });
-    ByteReader in = new ByteReader(Packed.join(Collectives.allGather(team, names.get())));
+  }
+
+  /**
+   * All members of ring candidates, numbered and ordered by row. Collective.
+   *
+   * @param names from {@link #namesOf}
+   */
+  List<LabelIndex.Member> members(
+      IntUnaryOperator idOfRow, Int2IntMap candidateOfRow, byte[] names) {
+    ByteReader in = new ByteReader(Packed.join(Collectives.allGather(team, names)));
     List<LabelIndex.Member> members = new ArrayList<>();
     while (in.remaining() > 0) {
       int row = in.readVarInt();
       members.add(
-          new LabelIndex.Member(row, in.readBytes(), ~labels[row], candidateOfRow.get(row)));
+          new LabelIndex.Member(
+              row, in.readBytes(), idOfRow.applyAsInt(row), candidateOfRow.get(row)));
     }
     members.sort(Comparator.comparingInt(LabelIndex.Member::number));
     return members;
-  }
-
-  /** A member's label is {@code marked} by its complement. */
-  private String store(Part part, int[] marked, Int2IntMap candidateOfRow) {
-    int[] labels = Tables.select(marked, part.rows);
-    int[] candidates = new int[labels.length];
-    Arrays.fill(candidates, LabelTable.NO_CANDIDATE);
-    for (int place = 0; place < labels.length; place++) {
-      if (labels[place] < 0) {
-        labels[place] = ~labels[place];
-        candidates[place] = candidateOfRow.get(part.rows[place]);
-      }
-    }
-    return voters.store(part.number, LabelPart.labelsFile(part.bucketEnds, labels, candidates));
   }
 
   /** Each of the chosen rows that is in the part, and then its name. */
@@ -193,7 +260,8 @@ public final class TableDraft implements AutoCloseable {
     ByteWriter out = new ByteWriter();
     NameBins.Bin some =
         names.readAround(
-            part, Arrays.stream(chosen).filter(row -> partOfRow[row] == (byte) part).map(idOfRow));
+            part,
+            Arrays.stream(chosen).filter(row -> partOfRow[row] == (byte) (part + 1)).map(idOfRow));
     int[] rows = some.tags();
     for (int i = 0; i < rows.length; i++) {
       if (idOfRow.containsKey(rows[i])) some.names().write(i, out.writeVarInt(rows[i]));
@@ -203,10 +271,11 @@ public final class TableDraft implements AutoCloseable {
 
   /** At rank 0, the files of all parts as a {@link LabelIndex} lists them. Collective. */
   List<String> awaitFiles() {
+    List<String> nameFiles = Objects.requireNonNull(storingNames).await();
     List<String> labelFiles = Objects.requireNonNull(storingLabels).await();
     List<String> own = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
-      own.add(parts.get(i).namesFile);
+      own.add(nameFiles.get(i));
       own.add(labelFiles.get(i));
     }
     return Gathering.fileNames(team, own);
@@ -214,7 +283,9 @@ public final class TableDraft implements AutoCloseable {
 
   @Override
   public void close() {
+    if (storingNames != null) storingNames.close();
     if (storingLabels != null) storingLabels.close();
+    namesFiles.close();
     names.close();
   }
 }

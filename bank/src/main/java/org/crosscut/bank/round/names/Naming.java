@@ -83,7 +83,7 @@ public record Naming(
       long ghosts = 0;
       for (int peer = 0; peer < rolls.size(); peer++) {
         int[] ids = peer == bank ? new int[0] : rolls.get(peer).id();
-        ShelfLists.ANY.put(shelf, GHOSTS + peer, ids);
+        PackedLists.ANY.put(shelf, GHOSTS + peer, ids);
         ghosts += ids.length;
       }
       ShareMemory memory = new ShareMemory(brief.accounts(), inShare.cardinality(), ghosts, 0);
@@ -116,9 +116,9 @@ public record Naming(
       placeOfAdded[ids[added[place]] - known] = place;
       ids[added[place]] = known + place;
     }
-    ShelfLists.ANY.put(shelf, ROWS, ids);
+    PackedLists.ANY.put(shelf, ROWS, ids);
     for (int peer = 0; peer < agreed.paidBy().length; peer++) {
-      ShelfLists.RISING.put(shelf, PAID + peer, agreed.paidBy()[peer]);
+      PackedLists.RISING.put(shelf, PAID + peer, agreed.paidBy()[peer]);
     }
     int pages = Math.ceilDiv(added.length, ADDED_A_PAGE);
     shelf.put(ADDED, new int[] {pages});

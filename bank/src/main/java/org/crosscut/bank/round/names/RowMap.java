@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.round.Shelf;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.Bits;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class RowMap implements AutoCloseable {
   private final Numbers numbers;
   private final NameSource names;
   private final int[] seatOfVertex;
+  private final int own;
   private final int rows;
   private final int firstLateRow;
 
@@ -36,6 +38,7 @@ public final class RowMap implements AutoCloseable {
   private final int[] ghostStarts;
 
   private final Int2IntMap lateRowOfId;
+  private final long[] isLateId;
   private volatile @Nullable ForClose forClose;
 
   /** What is not in the heap at the sampler's peak. */
@@ -47,6 +50,7 @@ public final class RowMap implements AutoCloseable {
     this.numbers = seating.numbers;
     this.names = names;
     this.seatOfVertex = seating.seatOfVertex;
+    this.own = numbers.own();
     this.rows = seating.slotOfRow.length;
     this.firstLateRow = rows - seating.idOfLateRow.length;
     this.ghostStarts = new int[seating.ghosts.length + 1];
@@ -55,6 +59,8 @@ public final class RowMap implements AutoCloseable {
     this.lateRowOfId =
         new Int2IntOpenHashMap(seating.idOfLateRow, IntStream.range(firstLateRow, rows).toArray());
     lateRowOfId.defaultReturnValue(-1);
+    this.isLateId = Bits.below(names.ids());
+    for (int id : seating.idOfLateRow) Bits.add(isLateId, id);
   }
 
   /** Tells the speaker which accounts have pairs, and waits for its {@link Naming}. */
@@ -70,7 +76,7 @@ public final class RowMap implements AutoCloseable {
 
   /** The share's own vertices, with a pair or not. */
   public int own() {
-    return numbers.own();
+    return own;
   }
 
   public int rows() {
@@ -178,10 +184,11 @@ public final class RowMap implements AutoCloseable {
 
   /** The same, but -1 for a ghost too. */
   public int rowOfId(int id) {
-    int vertex = id < ledgerIds() ? numbers.vertexOfId()[id] : -1;
-    if (vertex >= own()) return -1;
-    int row = vertex < 0 ? -1 : seatOfVertex[vertex];
-    return row >= 0 ? row : lateRowOfId.get(id);
+    if (id >= ledgerIds() || Bits.has(isLateId, id)) return lateRowOfId.get(id);
+    // Whether it is a ghost is a coin toss, and a branch would keep the misses from overlapping.
+    int vertex = numbers.vertexOfId()[id];
+    int isOwn = (vertex - own & ~vertex) >> 31;
+    return own == 0 ? -1 : seatOfVertex[vertex & isOwn] | ~isOwn;
   }
 
   /** The ledger's id for each of a few seats, or -1 where it lacks the account. */
@@ -218,7 +225,6 @@ public final class RowMap implements AutoCloseable {
             if (vertexOfId[id] >= 0) ids[vertexOfId[id]] = id;
           }
         });
-    int own = own();
     int[][] paid = new int[seating.paidSlots.length][];
     Parallel.forEach(
         paid.length,

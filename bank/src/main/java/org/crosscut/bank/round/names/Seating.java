@@ -55,9 +55,9 @@ final class Seating {
     this.cuts = Arrays.stream(shelf.longs(Naming.CUTS)).boxed().toList();
     this.ghosts = new int[cuts.size()][];
     Arrays.setAll(
-        ghosts, peer -> toVerticesInPlace(ShelfLists.ANY.get(shelf, Naming.GHOSTS + peer)));
+        ghosts, peer -> toVerticesInPlace(PackedLists.ANY.get(shelf, Naming.GHOSTS + peer)));
 
-    int[] ids = ShelfLists.ANY.get(shelf, Naming.ROWS);
+    int[] ids = PackedLists.ANY.get(shelf, Naming.ROWS);
     int[] slot = slotsOf(ids);
     int[] late = Indices.where(slot.length, pseudonym -> slot[pseudonym] < 0);
     this.idOfLateRow = Tables.select(ids, late);
@@ -70,7 +70,7 @@ final class Seating {
     seatGhosts(slot.length);
 
     this.paidSlots = new int[cuts.size()][];
-    Arrays.setAll(paidSlots, peer -> ShelfLists.RISING.get(shelf, Naming.PAID + peer));
+    Arrays.setAll(paidSlots, peer -> PackedLists.RISING.get(shelf, Naming.PAID + peer));
     int[] blockOfPiece = new int[pieceRows.length - 1];
     this.blockStarts = dropEmpty(blockOfPiece);
     this.rosterPages = encodeRoster(piece, blockOfPiece, row);

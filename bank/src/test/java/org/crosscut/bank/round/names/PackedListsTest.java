@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import org.crosscut.bank.round.HeapShelf;
 import org.junit.jupiter.api.Test;
 
-class ShelfListsTest {
+class PackedListsTest {
   @Test
   void listsOfAnyLengthAndWidthComeBack() {
     SplittableRandom random = new SplittableRandom(1);
@@ -15,11 +15,11 @@ class ShelfListsTest {
       for (int bound : new int[] {1, 2, 77, 1 << 27, Integer.MAX_VALUE}) {
         int[] values = random.ints(size, 0, bound).toArray();
         HeapShelf shelf = new HeapShelf();
-        ShelfLists.ANY.put(shelf, "any", values);
-        assertArrayEquals(values, ShelfLists.ANY.get(shelf, "any"));
+        PackedLists.ANY.put(shelf, "any", values);
+        assertArrayEquals(values, PackedLists.ANY.get(shelf, "any"));
         Arrays.sort(values);
-        ShelfLists.RISING.put(shelf, "rising", values);
-        assertArrayEquals(values, ShelfLists.RISING.get(shelf, "rising"));
+        PackedLists.RISING.put(shelf, "rising", values);
+        assertArrayEquals(values, PackedLists.RISING.get(shelf, "rising"));
       }
     }
   }

@@ -7,7 +7,8 @@ import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
 
 /**
- * Long lists of numbers on a {@link Shelf}, where a byte costs more than packing it does.
+ * Long lists of numbers between a bank's machines, where a byte costs more than packing it does. On
+ * a {@link Shelf}:
  *
  * <pre>
  * topic    = size:i32
@@ -15,7 +16,7 @@ import org.crosscut.base.codec.Packed;
  * Block    = width:u8 number:u{width}{256}    little-endian; of a rising list, the gaps
  * </pre>
  */
-enum ShelfLists {
+public enum PackedLists {
   /** Of numbers that are not negative. */
   ANY(0),
   RISING(-1);
@@ -26,7 +27,7 @@ enum ShelfLists {
   /** Masks the number from which the next is counted. */
   private final int carried;
 
-  ShelfLists(int carried) {
+  PackedLists(int carried) {
     this.carried = carried;
   }
 
@@ -49,7 +50,8 @@ enum ShelfLists {
     return values;
   }
 
-  private byte[] pack(int[] values, int from, int to) {
+  /** One part. */
+  public byte[] pack(int[] values, int from, int to) {
     byte[] widths = new byte[Math.ceilDiv(to - from, BLOCK)];
     int size = Long.BYTES;
     for (int block = 0, i = from, last = 0; i < to; block++) {
@@ -78,7 +80,7 @@ enum ShelfLists {
     return bytes;
   }
 
-  private void unpack(byte[] bytes, int[] values, int from, int to) {
+  public void unpack(byte[] bytes, int[] values, int from, int to) {
     for (int i = from, last = 0, at = 0; i < to; ) {
       int width = bytes[at++];
       int mask = (int) ((1L << width) - 1);
