@@ -56,7 +56,7 @@ final class Preparer {
 
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration WATCH = Duration.ofMillis(100);
-  private static final Duration LAYOUT_LIFE = Duration.ofDays(1);
+  private static final Duration LAYOUT_LIFE = Duration.ofDays(7);
   private static final String LAYOUT = "layout";
   private static final String DISTRICT = "district";
 
