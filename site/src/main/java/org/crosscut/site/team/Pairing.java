@@ -12,7 +12,7 @@ final class Pairing {
   static final long TROUBLE_MILLIS = 5000;
 
   /** A range that lacks its standing tiles keeps the other waiting for less. */
-  static final long CRAWL_MILLIS = 30_000;
+  static final long CRAWL_MILLIS = 40_000;
 
   /** By range: for how long it has kept the other idle, less the time in which it has not. */
   private final long[] debtMillis = new long[2];
