@@ -74,7 +74,7 @@ public final class Sparsifier {
     progress.stage("sample");
     CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
     return new Rates(
-        Ends.of(share, slow, bound, budget),
+        Ends.of(share, slow, bound, budget, degrees.parts()),
         Remoteness.of(share, local, slow, budget),
         Hashing.mix(seed, 1));
   }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.boundary;
 
+import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
@@ -28,10 +29,15 @@ public final class CrossBankBound {
   /** By vertex, for the ghosts. */
   private final byte[] classes;
 
-  /** By vertex, the code of the support that this bank gave a ghost, and what each stands for. */
+  /**
+   * By vertex, the code of the support that this bank gave a ghost, and what each adds to a class.
+   */
   private final byte[] given;
 
   private final float[] valueOfGiven;
+
+  /** By class. */
+  private final float[] conductanceOf = new float[1 << Byte.SIZE];
 
   private final int[] legs;
   private final float[] rateOfPeer;
@@ -45,11 +51,20 @@ public final class CrossBankBound {
     this.ghostBank = peers.ghostBank();
     this.given = Support.given(share, local, slow, peers.self(), budget);
     this.valueOfGiven = Support.values(peers.self());
-    byte[][] support = peers.swapSupport(given);
-    this.footing = new Footing(own, local, slow, peers, support, budget);
-    this.classes = peers.swapClasses(footing.classes());
-    this.legs = new int[own];
-    Parallel.forRange(own, GRAIN, this::describePayers);
+    for (int code = 0; code < valueOfGiven.length; code++) {
+      valueOfGiven[code] /= budget.classScale(1);
+      conductanceOf[code] = 1 / resistanceOf(code);
+    }
+    // One thread clears an array, which for a large bank takes about as long as the peers do.
+    try (var blank = new Aside<>("footing", () -> new Footing(own, local, slow, peers, budget))) {
+      byte[][] support = peers.swapSupport(given);
+      this.footing = blank.await();
+      footing.add(peers, support);
+    }
+    try (var described = new Aside<>("legs", this::describePayers)) {
+      this.classes = peers.swapClasses(footing.classes());
+      this.legs = described.await();
+    }
     this.rateOfPeer = new float[peers.banks()];
     long links = (long) share.sums(1, (tile, into) -> into[0] = tile.entries(Tile.GHOSTS))[0];
     int stride = Crossing.stride(links / peers.banks());
@@ -60,9 +75,15 @@ public final class CrossBankBound {
     }
   }
 
-  private void describePayers(int from, int to) {
+  private int[] describePayers() {
+    int[] all = new int[own];
+    Parallel.forRange(own, GRAIN, (from, to) -> describePayers(from, to, all));
+    return all;
+  }
+
+  private void describePayers(int from, int to, int[] into) {
     for (int v = from; v < to; v++) {
-      legs[v] =
+      into[v] =
           Magnitudes.rootBrief(footing.localAcross(v)) << Character.SIZE
               | Magnitudes.brief(footing.slowRate(v));
     }
@@ -101,8 +122,8 @@ public final class CrossBankBound {
 
   /** A class counts the support of all payers, so this bank's own is taken out again. */
   private float elsewhere(int ghost) {
-    float fromHere = valueOfGiven[given[ghost] & 0xff] / budget.classScale(1);
-    return Math.max(0, 1 / resistanceOf(classes[ghost] & 0xff) - fromHere);
+    float rest = conductanceOf[classes[ghost] & 0xff] - valueOfGiven[given[ghost] & 0xff];
+    return Magnitudes.max(0, rest);
   }
 
   public int bankOf(int ghost) {

@@ -53,16 +53,27 @@ final class Footing {
   private final byte[] payers;
 
   /** The most conductance that the crossing between the own bulk and the base lets through. */
-  private final float mostOfOwnBulk;
+  private float mostOfOwnBulk;
 
-  /** {@code codes} is what {@link Peers#swapSupport} returned. */
-  Footing(int own, char[] local, SlowResistances slow, Peers peers, byte[][] codes, Budget budget) {
+  /** Until the support is added: by row, the brief of its conductance to the own bulk. */
+  private char[] toOwnBulk;
+
+  private final double ofOwnBulk;
+
+  /** What needs no word from the peers. */
+  Footing(int own, char[] local, SlowResistances slow, Peers peers, Budget budget) {
     this.own = own;
     this.local = local;
     this.slow = slow;
     this.budget = budget;
     this.support = new float[peers.rows()];
     this.payers = new byte[peers.rows()];
+    this.toOwnBulk = new char[peers.rows()];
+    this.ofOwnBulk = Parallel.sum(own, GRAIN, (from, to) -> reachOwnBulk(from, to, toOwnBulk));
+  }
+
+  /** Takes what {@link Peers#swapSupport} returned. */
+  void add(Peers peers, byte[][] codes) {
     List<Supporter> supporters =
         IntStream.range(0, peers.banks())
             .mapToObj(peer -> new Supporter(peers.paid(peer), codes[peer], Support.values(peer)))
@@ -74,14 +85,12 @@ final class Footing {
             .max(Comparator.comparing(b -> totals[b]))
             .orElseThrow();
 
-    char[] toOwnBulk = new char[peers.rows()];
-    boolean restsOnItself =
-        Parallel.sum(own, GRAIN, (from, to) -> reachOwnBulk(from, to, toOwnBulk)) >= totals[best];
+    boolean restsOnItself = ofOwnBulk >= totals[best];
     char[] toBase = restsOnItself ? toOwnBulk : byRow(supporters.get(best));
     this.mostOfOwnBulk =
         restsOnItself
             ? Float.POSITIVE_INFINITY
-            : mostAcross(own, (from, to, into) -> link(from, to, toOwnBulk, toBase, into));
+            : mostAcross(own, (from, to, into) -> link(from, to, toBase, into));
     for (int peer = 0; peer < totals.length; peer++) {
       Supporter other = supporters.get(peer);
       float most =
@@ -91,6 +100,7 @@ final class Footing {
                   other.rows.length, (from, to, into) -> link(from, to, other, toBase, into));
       Parallel.forRange(other.rows.length, GRAIN, (from, to) -> add(from, to, other, most));
     }
+    toOwnBulk = new char[0];
   }
 
   /** Writes the briefs of some conductances, and returns their sum. */
@@ -119,7 +129,7 @@ final class Footing {
     return budget.single() / Crossing.cheapest(sums, 0, budget);
   }
 
-  private void link(int from, int to, char[] toOwnBulk, char[] toBase, double[] into) {
+  private void link(int from, int to, char[] toBase, double[] into) {
     for (int v = from; v < to; v++) {
       link(Math.min(toOwnBulk[v], toBase[v]), into);
     }

@@ -1,9 +1,7 @@
 package org.crosscut.spectral.sparsify.draw;
 
-import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
-import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -28,64 +26,46 @@ final class Balance {
   /** What a pull of one at the vertex adds to its degree. */
   final float[] room = new float[Tile.CHUNK];
 
-  /** What the neighbours' pulls add to it. */
-  final float[] gift = new float[Tile.CHUNK];
-
   /** The inverse of the local resistance. */
   final float[] conductance = new float[Tile.CHUNK];
 
+  private final float[] sampled = new float[Tile.CHUNK];
   private final int[] bits = new int[Tile.CHUNK];
   private final Ends ends;
   private final int from;
   private final float[] due;
   private final Sums counted;
   private final @Nullable Sums mobility;
-  private final @Nullable Sums gifts;
 
   /**
    * Sums one tile of a sample.
    *
    * @param moves whether the room is wanted
-   * @param pull by vertex, if there is any yet
    */
-  Balance(
-      List<Pairs> sample,
-      int index,
-      Ends ends,
-      float[][] due,
-      boolean moves,
-      byte @Nullable [] pull) {
+  Balance(List<Pairs> sample, int index, Ends ends, float[][] due, boolean moves) {
     this.from = sample.getFirst().tiles().from(index);
     int to = sample.getFirst().tiles().to(index);
     this.ends = ends;
     this.due = due[index];
     this.counted = new Sums(from, to);
     this.mobility = moves ? new Sums(from, to) : null;
-    this.gifts = pull == null ? null : new Sums(from, to);
     for (Pairs file : sample) {
       try (Tile tile = file.open(index)) {
         while (tile.next()) {
-          add(tile, pull);
+          add(tile);
         }
       }
     }
   }
 
   /** The columns serve as scratch. */
-  private void add(Tile tile, byte @Nullable [] pull) {
+  private void add(Tile tile) {
     int size = tile.size();
     Drawn.countedWeights(size, tile.weightBits, bits, tile.weight);
     counted.add(tile, tile.weight, tile.weight);
     if (mobility != null) {
       Drawn.mobilities(size, tile.weightBits, bits, room);
       mobility.add(tile, room, room);
-    }
-    if (gifts != null && pull != null) {
-      Columns.lookUp(size, pull, tile.far, bits);
-      Fit.changes(size, bits, room, gift);
-      Columns.lookUp(tile.isInside() ? size : 0, pull, tile.near, bits);
-      Fit.changes(size, bits, room, room);
-      gifts.add(tile, gift, room);
     }
   }
 
@@ -98,13 +78,9 @@ final class Balance {
       mobility.read(first, count, room);
       widenInPlace(count, missing, room);
     }
-    counted.read(first, count, gift);
+    counted.read(first, count, sampled);
     leanInPlace(
-        count, (float) (LEAN_IN_LIMITS * ends.budget().limit()), gift, conductance, missing);
-    Arrays.fill(gift, 0);
-    if (gifts != null) {
-      gifts.read(first, count, gift);
-    }
+        count, (float) (LEAN_IN_LIMITS * ends.budget().limit()), sampled, conductance, missing);
   }
 
   private static void widenInPlace(int count, float[] due, float[] room) {

@@ -137,7 +137,9 @@ final class Decider {
   private void keepPicked() {
     int count = walks.pick(tile.size(), row, chance, places);
     tile.keepInPlace(count, places);
-    Drawn.inPlace(count, places, rates.local, rate, tile.weight);
+    Columns.lookUp(count, rates.local, places, rates.local);
+    Columns.lookUp(count, rate, places, rate);
+    Drawn.inPlace(count, rates.local, rate, tile.weight, places, row);
     kept.accept(tile);
   }
 

@@ -47,13 +47,42 @@ final class Drawn {
     return Magnitudes.bitsOf(brief) | halvings << HALVINGS_SHIFT;
   }
 
-  /** Replaces the weights of the first entries, whose rates are at the given places. */
-  static void inPlace(int count, int[] places, float[] local, float[] rate, float[] weight) {
-    Hoist.arrays(places, local, rate, weight);
+  /** Replaces a chunk's weights. The rates and the last two arrays are overwritten. */
+  static void inPlace(int count, float[] local, float[] rate, float[] weight, int[] a, int[] b) {
+    quantaInPlace(count, weight, local, rate);
+    Columns.toBits(count, weight, a);
+    Columns.toBits(count, rate, b);
+    joinInPlace(count, b, a);
+    Columns.toBits(count, local, b);
+    countInPlace(count, b, a);
+    Columns.toFloats(count, a, weight);
+  }
+
+  /** Leaves the chances at the local rates, and the quanta. */
+  private static void quantaInPlace(int count, float[] weight, float[] local, float[] rate) {
+    Hoist.arrays(weight, local, rate);
     for (int i = 0; i < count; i++) {
-      int counts = Magnitudes.oneIfBelow(weight[i] * local[places[i]], 1);
-      int bits = bits(Magnitudes.brief(weight[i]), Magnitudes.brief(1 / rate[places[i]]));
-      weight[i] = Float.intBitsToFloat(bits | counts << COUNTS_SHIFT);
+      local[i] *= weight[i];
+      rate[i] = 1 / rate[i];
+    }
+  }
+
+  private static void joinInPlace(int count, int[] quantum, int[] weight) {
+    Hoist.arrays(quantum, weight);
+    for (int i = 0; i < count; i++) {
+      weight[i] = Magnitudes.briefOfBits(weight[i]);
+      quantum[i] = Magnitudes.briefOfBits(quantum[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      weight[i] = bits(weight[i], quantum[i]);
+    }
+  }
+
+  private static void countInPlace(int count, int[] chance, int[] drawn) {
+    int one = Float.floatToRawIntBits(1);
+    Hoist.arrays(chance, drawn);
+    for (int i = 0; i < count; i++) {
+      drawn[i] |= (chance[i] - one) >>> 31 << COUNTS_SHIFT;
     }
   }
 

@@ -33,9 +33,14 @@ public record Ends(
   private static final int FIRST_PRICE_CODE = 32;
   private static final int GRAIN = 1 << 16;
 
-  /** Collective. */
-  public static Ends of(Pairs share, SlowResistances slow, CrossBankBound bound, Budget budget) {
-    Ends ends = new Ends(new int[share.vertices()], share.own(), bound, slow, budget);
+  /**
+   * Collective.
+   *
+   * @param room becomes the table. A new one of a large bank's size takes a second to clear.
+   */
+  public static Ends of(
+      Pairs share, SlowResistances slow, CrossBankBound bound, Budget budget, int[] room) {
+    Ends ends = new Ends(room, share.own(), bound, slow, budget);
     Parallel.forRange(share.vertices(), GRAIN, ends::fill);
     Pricing.settle(share, ends);
     return ends;

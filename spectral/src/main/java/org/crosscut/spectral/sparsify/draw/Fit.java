@@ -47,11 +47,11 @@ final class Fit {
   private Fit() {}
 
   /**
-   * Joins files of {@link Drawn} edges into one of final weights, which replaces the first.
-   * Collective.
+   * Joins files of {@link Drawn} edges into one of final weights, which replaces the first. It
+   * overwrites what is due. Collective.
    */
   static Pairs of(List<Pairs> sample, Ends ends, float[][] due) {
-    byte[] pull = sweep(sample, ends, due, sweep(sample, ends, due, null));
+    byte[] pull = pulls(sample, ends, due);
     return sample
         .getFirst()
         .replace((tile, out) -> {
@@ -65,28 +65,82 @@ final class Fit {
         });
   }
 
-  private static byte[] sweep(
-      List<Pairs> sample, Ends ends, float[][] due, byte @Nullable [] before) {
+  private static byte[] pulls(List<Pairs> sample, Ends ends, float[][] due) {
     Tiles tiles = sample.getFirst().tiles();
-    byte[] after = before == null ? new byte[tiles.vertices()] : before.clone();
+    float[][] room = new float[tiles.count()][];
+    byte[] rough = new byte[tiles.vertices()];
     tiles.forEachMine(
         tile -> {
-          Balance balance = new Balance(sample, tile, ends, due, true, before);
-          int[] steps = new int[Tile.CHUNK];
-          for (int first = tiles.from(tile); first < tiles.to(tile); first += Tile.CHUNK) {
-            int count = Math.min(Tile.CHUNK, tiles.to(tile) - first);
-            balance.read(first, count);
-            int ghosts = first < ends.own() ? 0 : count;
-            tolerateInPlace(first, ghosts, ends, balance.conductance, balance.missing);
-            wantInPlace(count, balance.gift, balance.room, balance.missing);
-            widen(first, count, after, steps);
-            pullInPlace(count, balance.missing, steps);
-            store(first, count, steps, after);
-            releaseVouched(first, ghosts, ends, after);
-          }
+          room[tile] = weighInPlace(sample, tile, ends, due);
+          pull(tiles.from(tile), due[tile], room[tile], null, ends, rough);
         },
-        Shared.of(after));
-    return after;
+        Shared.of(rough));
+    byte[] pull = rough.clone();
+    tiles.forEachMine(
+        tile ->
+            pull(tiles.from(tile), due[tile], room[tile], gifts(sample, tile, rough), ends, pull),
+        Shared.of(pull));
+    return pull;
+  }
+
+  /** Leaves what a tile's vertices miss in place of what is due, and returns their room. */
+  private static float[] weighInPlace(List<Pairs> sample, int tile, Ends ends, float[][] due) {
+    Balance balance = new Balance(sample, tile, ends, due, true);
+    float[] room = new float[due[tile].length];
+    for (int at = 0; at < room.length; at += Tile.CHUNK) {
+      int first = sample.getFirst().tiles().from(tile) + at;
+      int count = Math.min(Tile.CHUNK, room.length - at);
+      balance.read(first, count);
+      tolerateInPlace(
+          first, first < ends.own() ? 0 : count, ends, balance.conductance, balance.missing);
+      System.arraycopy(balance.missing, 0, due[tile], at, count);
+      System.arraycopy(balance.room, 0, room, at, count);
+    }
+    return room;
+  }
+
+  /** What their neighbours' pulls add to the degrees of a tile's vertices. */
+  private static Sums gifts(List<Pairs> sample, int index, byte[] pull) {
+    Tiles tiles = sample.getFirst().tiles();
+    Sums gifts = new Sums(tiles.from(index), tiles.to(index));
+    int[] steps = new int[Tile.CHUNK];
+    float[] atNear = new float[Tile.CHUNK];
+    for (Pairs file : sample) {
+      try (Tile tile = file.open(index)) {
+        while (tile.next()) {
+          int size = tile.size();
+          int inside = tile.isInside() ? size : 0;
+          Drawn.mobilities(size, tile.weightBits, steps, tile.weight);
+          Columns.lookUp(size, pull, tile.far, steps);
+          changes(size, steps, tile.weight, atNear);
+          Columns.lookUp(inside, pull, tile.near, steps);
+          changes(inside, steps, tile.weight, tile.weight);
+          gifts.add(tile, atNear, tile.weight);
+        }
+      }
+    }
+    return gifts;
+  }
+
+  /** One sweep's step for the vertices of a tile. */
+  private static void pull(
+      int from, float[] missing, float[] room, @Nullable Sums gifts, Ends ends, byte[] pull) {
+    int[] steps = new int[Tile.CHUNK];
+    float[] gift = new float[Tile.CHUNK];
+    float[] itsRoom = new float[Tile.CHUNK];
+    float[] wanted = new float[Tile.CHUNK];
+    for (int at = 0; at < room.length; at += Tile.CHUNK) {
+      int first = from + at;
+      int count = Math.min(Tile.CHUNK, room.length - at);
+      System.arraycopy(missing, at, wanted, 0, count);
+      System.arraycopy(room, at, itsRoom, 0, count);
+      if (gifts != null) gifts.read(first, count, gift);
+      wantInPlace(count, gift, itsRoom, wanted);
+      widen(first, count, pull, steps);
+      pullInPlace(count, wanted, steps);
+      store(first, count, steps, pull);
+      releaseVouched(first, first < ends.own() ? 0 : count, ends, pull);
+    }
   }
 
   /** Leaves the steps that would even each balance, or as many as surely give the most pull. */
@@ -145,7 +199,7 @@ final class Fit {
   }
 
   /** What pulls of so many steps add to some edges. */
-  static void changes(int size, int[] steps, float[] mobility, float[] into) {
+  private static void changes(int size, int[] steps, float[] mobility, float[] into) {
     Hoist.arrays(steps, mobility, into);
     for (int i = 0; i < size; i++) {
       into[i] = mobility[i] * (steps[i] * PULL_STEP);

@@ -52,7 +52,7 @@ record TopUp(List<Pairs> sample, Ends ends, float[][] due, Caution caution) {
 
   /** By vertex of the tile, the weight to add. */
   private float[] wanted(Tile tile) {
-    Balance balance = new Balance(sample, tile.index(), ends, due, false, null);
+    Balance balance = new Balance(sample, tile.index(), ends, due, false);
     float[] wanted = new float[tile.to() - tile.from()];
     float part = (float) (SHORTFALL_IN_LIMITS * ends.budget().limit());
     for (int first = 0; first < wanted.length; first += Tile.CHUNK) {

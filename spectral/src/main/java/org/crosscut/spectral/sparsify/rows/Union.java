@@ -72,6 +72,12 @@ public final class Union implements AutoCloseable {
     int from = place[file];
     int to = from + 1;
     int end = Math.min(tile.size(), from + Tile.CHUNK - size);
+    for (int step = 1; step > 0; ) {
+      int last = to + step - 1;
+      boolean isInRun = last < end && Tile.order(tile.near[last], tile.far[last]) < limit;
+      to += isInRun ? step : 0;
+      step = isInRun ? 2 * step : step / 4;
+    }
     while (to < end && Tile.order(tile.near[to], tile.far[to]) < limit) {
       to++;
     }

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.slow;
 
+import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -8,15 +10,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
@@ -50,18 +55,22 @@ public final class Bridges {
    */
   private final int[] outliers;
 
-  private Bridges(DisjointSets sets, int accounts) {
-    int[] some =
-        IntStream.range(0, 99)
-            .map(i -> sets.find((int) (i * (long) accounts / 99)))
-            .sorted()
-            .toArray();
+  /** A member of that component. */
+  private final int usual;
+
+  private Bridges(DisjointSets sets, Tiles tiles) {
+    int accounts = tiles.own();
+    Int2IntRBTreeMap votes = new Int2IntRBTreeMap();
+    IntStream.range(0, 199)
+        .forEach(i -> votes.addTo(sets.find((int) (i * (long) accounts / 199)), 1));
     this.sets = sets;
+    this.usual =
+        Collections.max(votes.keySet(), Comparator.comparingInt(root -> votes.get((int) root)));
     this.outliers = new int[Math.ceilDiv(accounts, Integer.SIZE)];
-    Parallel.forRange(accounts, GRAIN, (from, to) -> markOutliers(from, to, some[some.length / 2]));
+    Parallel.forRange(accounts, GRAIN, this::markOutliers);
   }
 
-  private void markOutliers(int from, int to, int usual) {
+  private void markOutliers(int from, int to) {
     for (int v = from; v < to; v++) {
       if (sets.find(v) != usual) outliers[v >>> 5] |= 1 << v;
     }
@@ -80,10 +89,9 @@ public final class Bridges {
     Layers sample = new Layers(kept);
     sample.forEachTile(
         index -> sample.read(index, Tile.INSIDE | Tile.LATER, tile -> joinSome(tile, sets)));
-    Bridges rough = new Bridges(sets, share.own());
+    Bridges rough = among(sets, share.tiles());
     share.tiles().forEachMine(index -> rough.joinOutliers(sample, index));
-    joinRanks(share.team(), share.own(), sets);
-    Bridges exact = new Bridges(sets, share.own());
+    Bridges exact = among(sets, share.tiles());
     EdgeList bridges = new EdgeList();
     IntSet ghosts = new IntOpenHashSet();
     for (Way way : exact.heaviestFirst(share, sample)) {
@@ -160,34 +168,57 @@ public final class Bridges {
     }
   }
 
-  private static void joinRanks(Team team, int accounts, DisjointSets sets) {
-    int slice = Math.max(GRAIN, (1 << 23) / team.size());
-    for (int first = 0; team.size() > 1 && first < accounts; first += slice) {
-      int offset = first;
-      int[] here = roots(first, Math.min(accounts, first + slice), sets);
-      int[] all = Collectives.allGather(team, here);
-      Parallel.forRange(
-          all.length,
-          GRAIN,
-          (from, to) -> {
-            for (int i = from; i < to; i++) {
-              sets.union(offset + i % here.length, all[i]);
-            }
-          });
+  /** The components that all ranks' unions make. Collective. */
+  private static Bridges among(DisjointSets sets, Tiles tiles) {
+    Bridges here = new Bridges(sets, tiles);
+    Team team = tiles.team();
+    if (team.size() == 1) return here;
+    List<int[]> strays = Parallel.mapRanges(tiles.own(), GRAIN, here::strays);
+    byte[][] theirOutliers = Collectives.allGather(team, Packed.of(here.outliers));
+    int[] usual = Collectives.allGather(team, new int[] {here.usual});
+    int[] links = Collectives.allGather(team, Tables.join(strays));
+    for (int rank = 0; rank < team.size(); rank++) {
+      if (rank == team.rank()) continue;
+      int[] theirs = Packed.ints(theirOutliers[rank]);
+      int root = usual[rank];
+      Parallel.forRange(tiles.own(), GRAIN, (from, to) -> here.joinUsual(from, to, theirs, root));
     }
-  }
-
-  private static int[] roots(int first, int end, DisjointSets sets) {
-    int[] root = new int[end - first];
     Parallel.forRange(
-        root.length,
+        links.length,
         GRAIN,
         (from, to) -> {
-          for (int i = from; i < to; i++) {
-            root[i] = sets.find(first + i);
+          for (int i = from; i < to; i += 2) {
+            sets.union(links[i], links[i + 1]);
           }
         });
-    return root;
+    return new Bridges(sets, tiles);
+  }
+
+  /** Each outlier that is no root, and then its root. */
+  private int[] strays(int from, int to) {
+    IntArrayList found = new IntArrayList();
+    for (int v = from; v < to; v++) {
+      if ((outliers[v >>> 5] >>> v & 1) != 0 && sets.find(v) != v) {
+        found.add(v);
+        found.add(sets.find(v));
+      }
+    }
+    return found.toIntArray();
+  }
+
+  /**
+   * Joins the members of another rank's usual component. One will do for all that are usual here.
+   */
+  private void joinUsual(int from, int to, int[] theirOutliers, int theirRoot) {
+    for (int first = from; first < to; first += Integer.SIZE) {
+      int theirs = ~theirOutliers[first >>> 5] & -1 >>> Math.max(0, first + Integer.SIZE - to);
+      int here = outliers[first >>> 5];
+      for (int left = theirs & here | Integer.lowestOneBit(theirs & ~here);
+          left != 0;
+          left &= left - 1) {
+        sets.union(theirRoot, first + Integer.numberOfTrailingZeros(left));
+      }
+    }
   }
 
   private List<Way> heaviestFirst(Pairs share, Layers kept) {

@@ -124,7 +124,8 @@ final class Reunion {
         int payer = tile.far[i];
         int inSecond = (border - 1 - home >>> 31) + (border - 1 - payer >>> 31);
         weight += tile.weight[i] * (inSecond & 1);
-        if ((members.oneIfHas(home) & members.oneIfHas(payer)) > 0
+        if (members.oneIfHas(home) > 0
+            && members.oneIfHas(payer) > 0
             && inSecond != 2 * tile.district()
             && pieceOf(home) != pieceOf(payer)) {
           into.addTo(key(pieceOf(home), pieceOf(payer)), tile.weight[i]);

@@ -84,7 +84,12 @@ class DrawTest {
     char[] local = LocalResistances.of(share, degrees);
     SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
     Peers nobody = new Banks(ACCOUNTS, payments(), _ -> 0).nobody();
-    return Ends.of(share, slow, new CrossBankBound(share, local, slow, nobody, BUDGET), BUDGET);
+    return Ends.of(
+        share,
+        slow,
+        new CrossBankBound(share, local, slow, nobody, BUDGET),
+        BUDGET,
+        degrees.parts());
   }
 
   /** Returns the weights before it. */

@@ -76,7 +76,7 @@ class FitTest {
       char[] local = LocalResistances.of(share, degrees);
       SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
       CrossBankBound bound = new CrossBankBound(share, local, slow, new Vouching(), BUDGET);
-      try (Draw draw = new Draw(share, Ends.of(share, slow, bound, BUDGET), 1)) {
+      try (Draw draw = new Draw(share, Ends.of(share, slow, bound, BUDGET, degrees.parts()), 1)) {
         draw.begin(Previews.IGNORED);
         double[] exact = ofGhosts(share);
         double[] kept;
