@@ -1,5 +1,7 @@
 # A cheaper build, and blocks that outlast a round
 
+**Kept blocks have since become the [layout](standing-graph.md).**
+
 **The problem.** On 44 one-core workers a full-size bank's `build` took 56 s in a first round and 34 s in a warm one. A worker sent 450 MB,
 and there a megabyte costs about 25 ms of its only core. One worker's warm timeline:
 
