@@ -13,6 +13,7 @@ import org.crosscut.lab.bench.NightsBench;
 import org.crosscut.lab.bench.Rig;
 import org.crosscut.lab.bench.RoundBench;
 import org.crosscut.lab.bench.StreamBench;
+import org.crosscut.lab.bench.TraceBench;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +28,8 @@ import picocli.CommandLine.Parameters;
       "  crosscut bench stream --accounts 500000 --k 300",
       "  crosscut bench bulk --accounts 1000000",
       "  crosscut bench nights --accounts 500000 --k 300 --nodes 3",
-      "  crosscut bench hub --accounts 400000000 --nodes 5"
+      "  crosscut bench hub --accounts 400000000 --nodes 5",
+      "  crosscut bench traces --reports 10"
     })
 final class BenchCommand extends Action {
   private static final int WINDOW_DAYS = 7;
@@ -39,7 +41,8 @@ final class BenchCommand extends Action {
     BULK,
     NIGHTS,
     NAMES,
-    HUB
+    HUB,
+    TRACES
   }
 
   @Parameters(
@@ -50,12 +53,16 @@ final class BenchCommand extends Action {
         "bulk: loading a file into one bank with three voters.",
         "nights: a month with a window of seven days, as accounts come and go.",
         "names: one voter's table of transaction ids, alone, as it grows.",
-        "hub: the hub's round alone, in this process, on made-up uploads."
+        "hub: the hub's round alone, in this process, on made-up uploads.",
+        "traces: the alerts that reports of scams bring, and how soon."
       })
   private Kind kind;
 
-  @Option(names = "--accounts", paramLabel = "N", description = "Each has 15 transfers.")
-  private int accounts = 3_333_333;
+  @Option(
+      names = "--accounts",
+      paramLabel = "N",
+      description = "By default 3333333, with 15 transfers each. traces: 20000, with about 70.")
+  private @Nullable Integer wantedAccounts;
 
   @Option(names = "--k", description = "Clusters, planted and sought.")
   private int k = 2000;
@@ -69,7 +76,7 @@ final class BenchCommand extends Action {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "round, nights: nodes at each site. hub: ranks.")
+      description = "round, nights, traces: nodes at each site. hub: ranks.")
   private int nodesPerSite = 1;
 
   @Option(
@@ -91,16 +98,21 @@ final class BenchCommand extends Action {
       names = "--against",
       paramLabel = "DIR",
       description =
-          "stream: use this new cluster of bank0 to bank8, and kill no leader. It is left full of made-up transfers.")
+          "stream, traces: use this new cluster of bank0 to bank8, and kill no leader. It is left full of made-up transfers.")
   private @Nullable Path cluster;
 
   @Option(names = "--names", paramLabel = "N", description = "names: how many; 24 bytes each.")
   private long names = 100_000_000;
 
+  @Option(names = "--reports", paramLabel = "N", description = "traces: of each of 12 shapes.")
+  private int reports = 10;
+
   @Override
   void run(Terminal terminal) throws IOException {
     long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
     terminal.print("seed: %d", chosen);
+    int accounts =
+        Objects.requireNonNullElse(wantedAccounts, kind == Kind.TRACES ? 20_000 : 3_333_333);
     RoundRequest round = new RoundRequest(k, null, chosen, null);
     Duration phase = Duration.ofSeconds(phaseSeconds);
     try (Rig rig = new Rig(terminal, line -> terminal.print("%s", line))) {
@@ -141,6 +153,7 @@ final class BenchCommand extends Action {
                 nodesPerSite,
                 chosen,
                 line -> terminal.print("%s", line));
+        case TRACES -> new TraceBench(rig, accounts, reports, chosen).run(cluster, nodesPerSite);
         case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));
       }
     }

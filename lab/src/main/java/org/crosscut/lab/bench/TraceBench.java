@@ -143,7 +143,8 @@ public final class TraceBench {
   }
 
   private String report(Scam scam, int number) {
-    Map<String, String> body = Map.of("reason", "a benchmark", "transaction_id", idOf(scam.reported()));
+    Map<String, String> body =
+        Map.of("reason", "a benchmark", "transaction_id", idOf(scam.reported()));
     Request request =
         Request.postJson("/v1/traces", body).withHeader("Idempotency-Key", seed + "-" + number);
     long began = System.nanoTime();
@@ -176,7 +177,8 @@ public final class TraceBench {
     double[] seconds =
         alerts.stream()
             .filter(wanted)
-            .mapToDouble(one -> (one.nanos - reportedAtNanos.getOrDefault(one.trace, one.nanos)) / 1e9)
+            .mapToDouble(
+                one -> (one.nanos - reportedAtNanos.getOrDefault(one.trace, one.nanos)) / 1e9)
             .sorted()
             .toArray();
     if (seconds.length == 0) return;
@@ -191,7 +193,8 @@ public final class TraceBench {
 
   private void printScore(Map<String, Scam> traces) {
     Map<String, Set<Integer>> alerted = new HashMap<>();
-    alerts.forEach(one -> alerted.computeIfAbsent(one.trace, _ -> new HashSet<>()).add(one.account));
+    alerts.forEach(
+        one -> alerted.computeIfAbsent(one.trace, _ -> new HashSet<>()).add(one.account));
     Score score = new Score();
     traces.forEach((id, scam) -> score.add(scam, alerted.getOrDefault(id, Set.of())));
     score.lines().forEach(line -> rig.print("%s", line));

@@ -65,7 +65,8 @@ final class Everyday {
     // Midnight would stand for no time at all.
     int at = (int) second + ((int) second % DAY == 0 ? 1 : 0);
     Row row = new Row(rows.size(), payer, payee, at, Math.max(1, Math.round(100 * amount)));
-    if (payer == payee || second < 0 || second >= DAYS * DAY) return new Row(-1, payer, payee, at, 0);
+    if (payer == payee || second < 0 || second >= DAYS * DAY)
+      return new Row(-1, payer, payee, at, 0);
     rows.add(row);
     return row;
   }
@@ -76,7 +77,8 @@ final class Everyday {
   }
 
   private double moment() {
-    return random.nextInt(DAYS) * DAY + Math.floorMod((int) random.nextGaussian(14 * HOUR, 4 * HOUR), DAY);
+    return random.nextInt(DAYS) * DAY
+        + Math.floorMod((int) random.nextGaussian(14 * HOUR, 4 * HOUR), DAY);
   }
 
   /** Six payments in seven go to a regular payee, in roughly its usual amount. */

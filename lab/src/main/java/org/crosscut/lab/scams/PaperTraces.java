@@ -92,7 +92,8 @@ public final class PaperTraces {
     for (Look look = looks.poll(); look != null; look = looks.poll()) {
       int hop = hops.getOrDefault(look.account, 0);
       if (hop + 1 >= MOST_HOPS) continue;
-      var outcome = rule.follow(statement(look), reached.getOrDefault(look.account, List.of()), hop);
+      var outcome =
+          rule.follow(statement(look), reached.getOrDefault(look.account, List.of()), hop);
       for (Payment payment : outcome.followed()) {
         if (!followed.add(payment.key())) continue;
         int payee = payment.payee().tag();
@@ -101,7 +102,11 @@ public final class PaperTraces {
         looks.add(new Look(look.second, payee));
       }
       // A bank lets a busy account rest, too.
-      long now = look.second + (outs.get(look.account).size() + ins.get(look.account).size() > MANY ? Scams.DAY : 0);
+      long now =
+          look.second
+              + (outs.get(look.account).size() + ins.get(look.account).size() > MANY
+                  ? Scams.DAY
+                  : 0);
       int account = look.account;
       double least = reached.get(account).getFirst().amount().doubleValue() / 50;
       outs.get(account).stream()

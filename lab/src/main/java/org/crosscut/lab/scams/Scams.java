@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.crosscut.client.Failure;
 
 /**
  * Three weeks of payments, with scams that begin on the days 12 and 13.
@@ -36,7 +37,10 @@ public record Scams(int accounts, List<Row> rows, List<Scam> reports) {
    * @param each how many reports of each shape
    */
   public static Scams generate(int accounts, double rate, int each, long seed) {
-    if (accounts < 1000) throw new IllegalArgumentException("scams need 1,000 accounts at least");
+    if (accounts < 1000 || accounts > 200_000 || each < 1 || each > accounts / 100) {
+      throw new Failure(
+          "scams need 1,000 to 200,000 accounts, and 1 report to one for 100 of them.");
+    }
     SplittableRandom random = new SplittableRandom(seed);
     Everyday traffic = new Everyday(accounts, rate, random.split());
     List<Scam> reports = new ArrayList<>();

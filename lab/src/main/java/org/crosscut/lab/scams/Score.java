@@ -47,7 +47,8 @@ public final class Score {
   public void add(Scam scam, Set<Integer> alerted) {
     List<Integer> counted =
         alerted.stream()
-            .filter(account -> account != scam.reported().payee() && !scam.exits().contains(account))
+            .filter(
+                account -> account != scam.reported().payee() && !scam.exits().contains(account))
             .toList();
     int right = (int) counted.stream().filter(scam.mules()::contains).count();
     byShape.merge(

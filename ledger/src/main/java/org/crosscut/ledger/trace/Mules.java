@@ -65,7 +65,8 @@ final class Mules {
     if (kept > -0.01) density += 0.45 * Math.exp(-Math.max(0, kept) / CUT) / CUT * amount / all;
     if (amount > room) return density + 0.12 * Math.pow(room / amount, 1.5);
     double part = amount / room;
-    return density + 0.47 * (previous == 0 ? part : 0.5 * part + 0.5 * near(amount / previous, 0.6));
+    return density
+        + 0.47 * (previous == 0 ? part : 0.5 * part + 0.5 * near(amount / previous, 0.6));
   }
 
   /** A bell with long tails around a ratio of 1: Student's, with three degrees of freedom. */

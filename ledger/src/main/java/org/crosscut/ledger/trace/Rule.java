@@ -55,7 +55,10 @@ public record Rule(BigDecimal floor, int hours) {
     List<Payment> alike = others.stream().filter(one -> 3 * amountOf(one) >= sum).toList();
     List<Payment> out = account.out();
     IntFunction<@Nullable Omission> unfit =
-        at -> out.get(at).earliest() > until ? Omission.LATE : amountOf(out.get(at)) < least ? Omission.SMALL : null;
+        at ->
+            out.get(at).earliest() > until
+                ? Omission.LATE
+                : amountOf(out.get(at)) < least ? Omission.SMALL : null;
     int[] later = later(out, since);
     if (alike.stream().map(Payment::payer).distinct().count() >= MERCHANTS_PAYERS) {
       return outcome(out, later, _ -> Omission.BUSY, until);
@@ -101,7 +104,8 @@ public record Rule(BigDecimal floor, int hours) {
             .sorted(Comparator.comparingDouble(at -> -amountOf(out.get(at))))
             .limit(MOST_WEIGHED)
             .collect(Collectors.toSet());
-    Set<Integer> rare = weighed.stream().filter(at -> habits.rate(at) < RARE).collect(Collectors.toSet());
+    Set<Integer> rare =
+        weighed.stream().filter(at -> habits.rate(at) < RARE).collect(Collectors.toSet());
     double largest = rare.stream().mapToDouble(at -> amountOf(out.get(at))).max().orElse(0);
     double least = Math.max(floor.doubleValue(), LEAST_SHARE * largest);
     long newest = later.length == 0 ? sinceEpochSecond : out.getLast().latest();

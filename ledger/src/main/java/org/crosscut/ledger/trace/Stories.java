@@ -32,7 +32,12 @@ final class Stories {
    * @param last the payment that it picked last, and its number
    */
   private record Story(
-      int pooling, double weight, double paid, @Nullable Payment last, int number, @Nullable Story before) {}
+      int pooling,
+      double weight,
+      double paid,
+      @Nullable Payment last,
+      int number,
+      @Nullable Story before) {}
 
   private final List<Payment> reached;
   private final List<Payment> others;
@@ -111,7 +116,8 @@ final class Stories {
     for (Payment other : others) {
       if (other.earliest() > payment.latest()) break;
       double size = amountOf(other);
-      rate += PASSED_ON * density(Mules.FIRST, other, payment) * Mules.amount(amount, size, size, 0);
+      rate +=
+          PASSED_ON * density(Mules.FIRST, other, payment) * Mules.amount(amount, size, size, 0);
     }
     record Ranked(Story story, double weight) {}
     List<Ranked> grown = new ArrayList<>();

@@ -98,7 +98,9 @@ class RuleTest {
     steals(5000, 0);
     pays("a", 4800, minutes);
     pays("late", 700, 8 * DAY);
-    assertEquals(new Outcome(List.of(out.getFirst()), Map.of(Omission.LATE, 1), NOON + 7 * 86_400), outcome());
+    assertEquals(
+        new Outcome(List.of(out.getFirst()), Map.of(Omission.LATE, 1), NOON + 7 * 86_400),
+        outcome());
   }
 
   @Test
