@@ -3,7 +3,9 @@ package org.crosscut.graph.pairs;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
@@ -23,7 +25,7 @@ final class Relay {
   private final int[] mine;
   private final Shared[] written;
   private final byte[][] results;
-  private final byte[][] waiting;
+  private final Map<Integer, byte[]> waiting = new HashMap<>();
   private int sent;
 
   Relay(Tiles tiles, int[] mine, Shared[] written) {
@@ -32,7 +34,6 @@ final class Relay {
     this.mine = mine;
     this.written = written;
     this.results = new byte[tiles.count()][];
-    this.waiting = new byte[tiles.count()][];
   }
 
   /** Any thread may call it. */
@@ -59,12 +60,11 @@ final class Relay {
   }
 
   private synchronized void sendInTurn(int tile, byte[] message) {
-    waiting[tile] = message;
-    for (; sent < mine.length && waiting[mine[sent]] != null; sent++) {
+    waiting.put(tile, message);
+    for (byte[] next; sent < mine.length && (next = waiting.remove(mine[sent])) != null; sent++) {
       for (int rank = 0; rank < team.size(); rank++) {
-        if (rank != team.rank()) team.send(rank, waiting[mine[sent]]);
+        if (rank != team.rank()) team.send(rank, next);
       }
-      waiting[mine[sent]] = null;
     }
   }
 
