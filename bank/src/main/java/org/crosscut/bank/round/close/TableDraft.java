@@ -85,10 +85,11 @@ public final class TableDraft implements AutoCloseable {
     Partition writers = Partition.even(count, team.size());
     int first = writers.first(team.rank());
     int end = writers.first(team.rank() + 1);
+    int[] rowOfId = map.rowsOfIds();
     this.names =
         new NameBins(
             map.names(),
-            map::rowOfId,
+            id -> rowOfId[id],
             count,
             new NameBins.Dealer() {
               @Override

@@ -49,7 +49,8 @@ public final class AuditPseudonyms {
     int count = writers.count(team.rank());
     NameBins.Dealer dealer =
         (row, _, _, _) -> row / ROWS_A_PART < first + count ? row / ROWS_A_PART - first : -1;
-    try (NameBins bins = new NameBins(map.names(), map::rowOfId, count, dealer)) {
+    int[] rowOfId = map.rowsOfIds();
+    try (NameBins bins = new NameBins(map.names(), id -> rowOfId[id], count, dealer)) {
       return Parallel.map(count, i -> store.apply(first + i, encodePart(bins.read(i))));
     }
   }

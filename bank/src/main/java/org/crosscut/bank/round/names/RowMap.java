@@ -38,7 +38,6 @@ public final class RowMap implements AutoCloseable {
   private final int[] ghostStarts;
 
   private final Int2IntMap lateRowOfId;
-  private final long[] isLateId;
   private volatile @Nullable ForClose forClose;
 
   /** What is not in the heap at the sampler's peak. */
@@ -59,8 +58,6 @@ public final class RowMap implements AutoCloseable {
     this.lateRowOfId =
         new Int2IntOpenHashMap(seating.idOfLateRow, IntStream.range(firstLateRow, rows).toArray());
     lateRowOfId.defaultReturnValue(-1);
-    this.isLateId = Bits.below(names.ids());
-    for (int id : seating.idOfLateRow) Bits.add(isLateId, id);
   }
 
   /** Tells the speaker which accounts have pairs, and waits for its {@link Naming}. */
@@ -182,13 +179,25 @@ public final class RowMap implements AutoCloseable {
     return vertex >= 0 ? seatOfVertex[vertex] : lateRowOfId.get(id);
   }
 
-  /** The same, but -1 for a ghost too. */
-  public int rowOfId(int id) {
-    if (id >= ledgerIds() || Bits.has(isLateId, id)) return lateRowOfId.get(id);
-    // Whether it is a ghost is a coin toss, and a branch would keep the misses from overlapping.
-    int vertex = numbers.vertexOfId()[id];
-    int isOwn = (vertex - own & ~vertex) >> 31;
-    return own == 0 ? -1 : seatOfVertex[vertex & isOwn] | ~isOwn;
+  /** The same for all ids, but with -1 for a ghost too. It is made anew at each call. */
+  public int[] rowsOfIds() {
+    int[] vertexOfId = numbers.vertexOfId();
+    int[] rowOfId = new int[names.ids()];
+    Arrays.fill(rowOfId, own == 0 ? 0 : vertexOfId.length, rowOfId.length, -1);
+    Parallel.forRange(
+        own == 0 ? 0 : vertexOfId.length,
+        GRAIN,
+        (from, to) -> {
+          // A branch on whether it is a ghost would keep the cache's misses from overlapping.
+          for (int id = from; id < to; id++) {
+            int isOwn = (vertexOfId[id] - own & ~vertexOfId[id]) >> 31;
+            rowOfId[id] = seatOfVertex[vertexOfId[id] & isOwn] | ~isOwn;
+          }
+        });
+    for (int row = firstLateRow; row < rows; row++) {
+      rowOfId[seating.idOfLateRow[row - firstLateRow]] = row;
+    }
+    return rowOfId;
   }
 
   /** The ledger's id for each of a few seats, or -1 where it lacks the account. */
