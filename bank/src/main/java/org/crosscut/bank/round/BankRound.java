@@ -54,7 +54,7 @@ public record BankRound(
 
   private boolean nameOrEnd(HeapShelf shelf, AtomicReference<@Nullable Throwable> failure) {
     try {
-      Naming.run(spec, bank, brief, courier, voters, shelf, progress);
+      naming(shelf).run(progress);
     } catch (RuntimeException | Error e) {
       failure.set(e);
       shelf.end("the speaker has failed");
@@ -70,8 +70,10 @@ public record BankRound(
     Parallel.withAtMost(
         Parallel.threads() - 1,
         () -> {
+          // The ranges need the names long before the hub needs the flows.
+          Runnable aligning = naming(shelf).begin(progress);
           try (FlowSearch flows = searchFlows()) {
-            Naming.run(spec, bank, brief, courier, voters, shelf, progress);
+            aligning.run();
             flowFile.set(flows.await());
           }
         });
@@ -93,6 +95,10 @@ public record BankRound(
             return true;
           });
     }
+  }
+
+  private Naming naming(Shelf shelf) {
+    return new Naming(spec, bank, brief, courier, voters, shelf);
   }
 
   private FlowSearch searchFlows() {

@@ -213,7 +213,7 @@ class AlignmentTest {
               Named named;
               try (Aside<RowMap> map =
                   new Aside<>("range", () -> RowMap.hear(shelf, numbers, voters))) {
-                Naming.run(spec, bank, brief, counting, voters, shelf, Progress.NONE);
+                new Naming(spec, bank, brief, counting, voters, shelf).run(Progress.NONE);
                 named = named(map.await());
               }
               assertEquals(named.own().size(), vouched[0], "vertices vouched for");

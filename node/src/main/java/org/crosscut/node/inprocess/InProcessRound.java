@@ -23,6 +23,7 @@ import org.crosscut.bank.flows.FlowFile;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.round.build.Shares;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
@@ -55,6 +56,7 @@ public final class InProcessRound {
   private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
   private IntFunction<@Nullable List<String>> watchlists = _ -> List.of();
   private IntFunction<List<byte[]>> layouts = _ -> List.of();
+  private IntFunction<Shares.@Nullable Folder> standing = _ -> null;
 
   private record Node(int site, int rank) {}
 
@@ -105,6 +107,12 @@ public final class InProcessRound {
   /** Gives each bank the accounts that it watches, or null if it does not search for flows. */
   public InProcessRound watching(IntFunction<@Nullable List<String>> byBank) {
     watchlists = byBank;
+    return this;
+  }
+
+  /** Gives each bank what has been prepared on its layout. */
+  public InProcessRound folding(IntFunction<Shares.@Nullable Folder> byBank) {
+    standing = byBank;
     return this;
   }
 
@@ -211,15 +219,16 @@ public final class InProcessRound {
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     BankRound round = new BankRound(spec, bank, brief.withFlows(flows), courier, voters, stages);
     if (team.rank() > 0) {
-      round.runRange(team, () -> false, null);
+      round.runRange(team, () -> false, standing.apply(bank));
     } else {
-      BankResult result = team.size() == 1 ? round.runAlone(null) : lead(round, team, fail);
+      BankResult result =
+          team.size() == 1 ? round.runAlone(standing.apply(bank)) : lead(round, team, fail);
       results.put(bank, files(result, input, past.file()));
     }
   }
 
   /** The speaker and the first range. */
-  private static BankResult lead(BankRound round, Team ranges, Consumer<Throwable> fail) {
+  private BankResult lead(BankRound round, Team ranges, Consumer<Throwable> fail) {
     Supplier<BankResult> speaking =
         () -> {
           try {
@@ -230,7 +239,7 @@ public final class InProcessRound {
           }
         };
     try (Aside<BankResult> speaker = new Aside<>("speaker", speaking)) {
-      round.runRange(ranges, () -> false, null);
+      round.runRange(ranges, () -> false, standing.apply(round.bank()));
       return speaker.await();
     }
   }

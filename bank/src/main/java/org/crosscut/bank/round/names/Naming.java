@@ -52,25 +52,29 @@ public record Naming(
   private static final int ADDED_A_PAGE = 1 << 16;
 
   /** Returns once all is on the shelf. Another run puts the same there. */
-  public static void run(
-      RoundSpec spec,
-      int bank,
-      Brief brief,
-      Courier courier,
-      Voters voters,
-      Shelf shelf,
-      Progress progress) {
-    Naming naming = new Naming(spec, bank, brief, courier, voters, shelf);
-    try (NameSource names = new NameSource(brief.accounts(), voters::namePage)) {
-      naming.tell(naming.align(names, progress), names);
-    }
+  public void run(Progress progress) {
+    begin(progress).run();
   }
 
-  private Alignment align(NameSource names, Progress progress) {
+  /**
+   * Does most of the work, which needs nothing from the ranges and waits only for the peers' keys.
+   * Returns the rest, to be run once.
+   */
+  public Runnable begin(Progress progress) {
     List<Roll> rolls;
     try (var _ = progress.span("pseudonyms")) {
       rolls = new ArrayList<>(hashAndSort());
     }
+    return () -> {
+      try (NameSource names = new NameSource(brief.accounts(), voters::namePage)) {
+        Alignment agreed = align(rolls, names, progress);
+        rolls.clear();
+        tell(agreed, names);
+      }
+    };
+  }
+
+  private Alignment align(List<Roll> rolls, NameSource names, Progress progress) {
     long[] live = shelf.longs(LIVE);
     try (var _ = progress.span("alignment")) {
       Parallel.forEach(

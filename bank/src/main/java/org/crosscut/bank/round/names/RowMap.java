@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.round.Shelf;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.build.Bits;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.jspecify.annotations.Nullable;
