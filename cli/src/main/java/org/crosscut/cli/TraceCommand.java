@@ -53,7 +53,7 @@ final class TraceCommand extends FolderAction {
       names = "--since",
       paramLabel = "TIME",
       description =
-          "A date, or a time with a zone. Default: a day before the account's newest payment.")
+          "A date, or a time with a zone. Default: three days before the account's newest payment.")
   private @Nullable String since;
 
   @Option(

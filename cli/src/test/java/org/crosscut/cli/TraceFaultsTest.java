@@ -29,10 +29,11 @@ class TraceFaultsTest {
   @TempDir Path scratch;
 
   @Test
-  void aTraceOutlivesACutLinkAndTheDeathOfBothLeaders() {
+  void aTraceNeedsNoHubAndOutlivesACutLinkAndTheDeathOfBothLeaders() {
     ClusterSpec three = ClusterSpec.of(BANKS, 3);
     try (var banks = new TracedBanks(three.withSizes(three.bank(), new ClusterSpec.Size(1, 0)))) {
       banks.pay(FIRST, SECOND);
+      banks.cluster().kill("hub-1");
       succeed("link", banks.dir(), "south", "--cut");
       String trace = banks.trace("north", "--transaction", "t1");
       banks.awaitOmitted("north", trace, "undelivered victim south");

@@ -7,7 +7,6 @@ import org.crosscut.base.Levels;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Json;
-import org.crosscut.site.node.Voter;
 
 /**
  * An entry of a bank's log, from {@link Levels#FOURTH}.
@@ -24,12 +23,6 @@ record Entry(long ageMillis, String history, Instant at, List<Fact> facts) {
   static final byte KIND = 89;
 
   private static final String FORMAT = "trace facts";
-
-  static Entry of(Voter<?, ?, ?> voter, long ageMillis, List<Fact> facts) {
-    long loss = voter.state().lossId();
-    String history = voter.log().lastOverrule().orElse("") + (loss == 0 ? "" : "/" + loss);
-    return new Entry(ageMillis, history, Instant.now(), facts);
-  }
 
   byte[] encode() {
     return Packed.join(new byte[] {KIND}, Envelope.seal(FORMAT, 1, Json.write(this)));

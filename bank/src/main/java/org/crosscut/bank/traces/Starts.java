@@ -9,10 +9,8 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.crosscut.base.Levels;
-import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.rows.Ids;
@@ -28,8 +26,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Judges an analyst's report, at any voter, and logs it. */
 record Starts(
-    Voter<?, ?, ?> voter, Ledger ledger, TraceBook book, Notices notices, Allowance allowance) {
+    Voter<?, ?, ?> voter, Clerk clerk, Ledger ledger, TraceBook book, Notices notices, Allowance allowance) {
   private static final int MOST_ID_CHARS = 256;
+  private static final int USUAL_DAYS = 3;
 
   /**
    * The body of a request. With a transaction's id, the others tell apart payments that share it.
@@ -127,7 +126,7 @@ record Starts(
         first != null ? null : request.since != null ? request.since : (Long) usualSince(account);
     var report =
         new Trace.Report(digest, request.reason, by, Instant.now(), transaction, account, since);
-    switch (log(new Fact.Started(id, report, first, quota))) {
+    switch (clerk.log(0, List.of(new Fact.Started(id, report, first, quota)))) {
       case OTHER_REQUEST -> throw keyIsUsed();
       case OVER_QUOTA -> throw overQuota(quota);
       case DONE -> voter.tryToCatchUp();
@@ -184,7 +183,7 @@ record Starts(
     throw new ApiError(404, "no payment here names such an account of this bank");
   }
 
-  /** A day before its newest payment, so a feed that is behind or replayed is traced alike. */
+  /** It goes by the newest payment, so a feed that is behind or replayed is traced alike. */
   private long usualSince(String account) {
     long now = Instant.now().getEpochSecond();
     Statement statement = ledger.recent().statement(account, now);
@@ -194,16 +193,7 @@ record Starts(
             .mapToLong(Payment::earliest)
             .max()
             .orElse(now);
-    return Math.min(newest, now) - Payment.DAY_SECONDS;
-  }
-
-  private TraceBook.Verdict log(Fact fact) {
-    try {
-      byte[] reply = voter.log().appendControl(Entry.of(voter, 0, List.of(fact)).encode()).join();
-      return TraceBook.Verdict.values()[reply[0]];
-    } catch (CompletionException e) {
-      throw new Unavailable("the bank could not log this; send it again with the same key", e);
-    }
+    return Math.min(newest, now) - USUAL_DAYS * (long) Payment.DAY_SECONDS;
   }
 
   private int bank() {

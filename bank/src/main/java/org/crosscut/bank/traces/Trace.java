@@ -32,7 +32,7 @@ record Trace(
   /** Of the payments that one bank follows in it. */
   static final int MOST_STEPS = 256;
 
-  private static final int MOST_SIZE = 4096;
+  private static final int MOST_SIZE = 1024;
 
   /**
    * @param request a digest of what was asked, by which a key's second use is judged

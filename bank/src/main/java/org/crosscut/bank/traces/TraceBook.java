@@ -126,7 +126,7 @@ public final class TraceBook {
       history = entry.history();
       lastAlert = Math.max(lastAlert, entry.at().toEpochMilli());
     }
-    starts.removeIf(then -> ageMillis - then >= DAY_MILLIS);
+    while (!starts.isEmpty() && ageMillis - starts.getFirst() >= DAY_MILLIS) starts.removeFirst();
     Verdict verdict = Verdict.DONE;
     for (Fact fact : entry.facts()) {
       switch (fact) {
@@ -253,7 +253,7 @@ public final class TraceBook {
       traces.remove(stalest.id());
       unindex(stalest);
       stalest.stops().forEach(stop -> stop.alerts().forEach(one -> alerts.remove(one.number())));
-      reached.removeIf(account -> !tracesByAccount.containsKey(account));
+      stalest.accounts().filter(id -> !tracesByAccount.containsKey(id)).forEach(reached::remove);
       horizonMillis = Math.max(horizonMillis, stalest.ageMillis() - 1);
     }
     for (Link link : links.values()) {
@@ -289,7 +289,7 @@ public final class TraceBook {
   }
 
   synchronized int startsToday() {
-    return (int) starts.stream().filter(then -> ageMillis - then < DAY_MILLIS).count();
+    return starts.size();
   }
 
   synchronized Optional<Trace> trace(String id) {

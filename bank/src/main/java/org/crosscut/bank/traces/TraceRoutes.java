@@ -1,5 +1,6 @@
 package org.crosscut.bank.traces;
 
+import java.util.function.BooleanSupplier;
 import io.javalin.http.Context;
 import java.util.Comparator;
 import java.util.List;
@@ -38,19 +39,20 @@ public final class TraceRoutes {
   private final Allowance allowance;
   private final Starts starts;
 
-  private TraceRoutes(Voter<?, ?, ?> voter, Ledger ledger, TraceBook book, byte[] secret) {
-    this.voter = voter;
+  private TraceRoutes(Clerk clerk, Ledger ledger, TraceBook book, byte[] secret) {
+    voter = clerk.voter();
     this.book = book;
     notices = new Notices(secret);
     allowance = new Allowance(voter, book, ledger::accounts);
-    starts = new Starts(voter, ledger, book, notices, allowance);
+    starts = new Starts(voter, clerk, ledger, book, notices, allowance);
   }
 
   /** Also has the voter move traces on whenever it leads. */
   public static void start(
-      Api api, Voter<?, ?, ?> voter, Ledger ledger, TraceBook book, byte[] secret) {
-    TraceRoutes routes = new TraceRoutes(voter, ledger, book, secret);
-    new Tracer(voter, book, ledger.recent(), routes.notices, routes.allowance).start();
+      Api api, Voter<?, ?, ?> voter, Ledger ledger, TraceBook book, byte[] secret, BooleanSupplier isUnexamined) {
+    Clerk clerk = new Clerk(voter, isUnexamined);
+    TraceRoutes routes = new TraceRoutes(clerk, ledger, book, secret);
+    new Tracer(clerk, book, ledger.recent(), routes.notices, routes.allowance).start();
     api.post("/v1/traces", Api.ANALYSIS, Action.START_TRACE, routes::start);
     api.get("/v1/traces", Api.ANALYSIS, Action.READ_TRACE, routes::list);
     api.get("/v1/traces/{id}", Api.ANALYSIS, Action.READ_TRACE, routes::read);

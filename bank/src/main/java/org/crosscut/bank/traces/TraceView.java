@@ -1,5 +1,6 @@
 package org.crosscut.bank.traces;
 
+import java.time.temporal.ChronoUnit;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ record TraceView(int bank, Membership members, TraceBook book, Notices notices) 
     long ageMillis = book.ageMillis();
     List<Account> accounts =
         trace.stops().stream()
-            .map(stop -> account(trace, stop, trace.arms(stop, ageMillis)))
+            .map(stop -> account(trace, stop, ageMillis))
             .sorted(Comparator.comparingInt(Account::hop))
             .toList();
     return new Whole(trace.id(), started(trace), accounts, omitted(trace, isSpent));
@@ -97,11 +98,13 @@ record TraceView(int bank, Membership members, TraceBook book, Notices notices) 
         report.reason(), report.by(), report.at(), report.transactionId(), report.account(), since);
   }
 
-  private Account account(Trace trace, Stop stop, boolean isArmed) {
+  private Account account(Trace trace, Stop stop, long ageMillis) {
+    Instant disarmed = Instant.now().plusMillis(stop.ageMillis() + TraceBook.LIVE_MILLIS - ageMillis);
+    long until = Math.min(stop.until(), disarmed.truncatedTo(ChronoUnit.DAYS).getEpochSecond());
     return new Account(
         stop.account(),
         trace.sinceAt(stop.account()) == null ? stop.hop() : 0,
-        isArmed && stop.until() != 0 ? Instant.ofEpochSecond(stop.until()) : null,
+        trace.arms(stop, ageMillis) && until != 0 ? Instant.ofEpochSecond(until) : null,
         stop.alerts().stream().map(alert -> alert(trace, stop, alert, false)).toList(),
         paidOut(stop));
   }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Levels;
@@ -35,6 +34,7 @@ final class Tracer {
   private static final long BILL_MILLIS = 500;
 
   private final Voter<?, ?, ?> voter;
+  private final Clerk clerk;
   private final TraceBook book;
   private final RecentPayments payments;
   private final Notices notices;
@@ -46,12 +46,13 @@ final class Tracer {
   private volatile @Nullable String failure;
 
   Tracer(
-      Voter<?, ?, ?> voter,
+      Clerk clerk,
       TraceBook book,
       RecentPayments payments,
       Notices notices,
       Allowance allowance) {
-    this.voter = voter;
+    this.clerk = clerk;
+    voter = clerk.voter();
     this.book = book;
     this.payments = payments;
     this.notices = notices;
@@ -87,15 +88,15 @@ final class Tracer {
         if (turn == null) turn = new Turn(term);
         turn.step();
       }
-      failure = null;
+      failure = turn == null || turn.tracker == null ? null : turn.tracker.failure();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    } catch (Unavailable | CompletionException e) {
+    } catch (Unavailable e) {
       LOG.info("traces wait: {}", e.getMessage());
       endTurn();
     } catch (RuntimeException e) {
       if (failure == null) LOG.error("traces failed, and will be tried again", e);
-      failure = "traces fail with " + e.getClass().getSimpleName() + "; see the node's log";
+      failure = Tracker.describe(e);
       endTurn();
     }
   }
@@ -152,7 +153,7 @@ final class Tracer {
         unbilled = null;
       }
       if (facts.isEmpty() && !ticks) return;
-      voter.log().appendControl(Entry.of(voter, nowMillis - originMillis, facts).encode()).join();
+      clerk.log(nowMillis - originMillis, facts);
       // If another voter has logged it, this one may not have applied it yet.
       if (!voter.log().isLeader() || voter.log().term() != term) {
         throw new Unavailable("this voter no longer leads");

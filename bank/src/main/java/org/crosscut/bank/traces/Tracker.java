@@ -1,5 +1,10 @@
 package org.crosscut.bank.traces;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import org.crosscut.base.Unavailable;
+import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +28,8 @@ import org.crosscut.site.node.Node;
  * a successor needs, since that begins by looking at them all.
  */
 final class Tracker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Tracker.class);
+
   /** So that a backlog holds up no notice, and fills no entry. */
   private static final long MOST_MILLIS_A_LOOK = 100;
 
@@ -32,6 +39,10 @@ final class Tracker implements AutoCloseable {
   private static final int REST_FACTOR = 50;
 
   private static final long MOST_REST_MILLIS = 4000;
+  private static final long FAILED_REST_MILLIS = 30_000;
+
+  /** Each payment may put off the time until which an account is armed, and is worth no entry. */
+  private static final long NEWSWORTHY_SECONDS = 3600;
 
   private final int bank;
   private final TraceBook book;
@@ -45,6 +56,7 @@ final class Tracker implements AutoCloseable {
   private final Set<String> swept = new LinkedHashSet<>();
   private final Set<String> busy = new LinkedHashSet<>();
   private final Map<String, Long> restUntilMillis = new HashMap<>();
+  private final Map<String, String> failures = new HashMap<>();
 
   Tracker(int bank, TraceBook book, RecentPayments payments, Notices notices) {
     this.bank = bank;
@@ -95,7 +107,7 @@ final class Tracker implements AutoCloseable {
         && Node.monotonicMillis() - beganMillis < MOST_MILLIS_A_LOOK) {
       String account = (urgent.isEmpty() ? swept : urgent).iterator().next();
       List.of(urgent, swept, busy).forEach(set -> set.remove(account));
-      for (Fact fact : lookAt(account, added)) {
+      for (Fact fact : tryToLookAt(account, added)) {
         // An account in very many traces takes several entries.
         if (weight < 2 * MOST_WEIGHT_A_LOOK) facts.add(fact);
         else urgent.add(account);
@@ -105,11 +117,44 @@ final class Tracker implements AutoCloseable {
     return facts;
   }
 
+  /** Why some account's last look failed, if one did. */
+  @Nullable String failure() {
+    return failures.values().stream().findAny().orElse(null);
+  }
+
+  /** A bug that one account brings out must not stop the others' traces. */
+  private List<Fact> tryToLookAt(String account, Map<String, Integer> added) {
+    try {
+      failures.remove(account);
+      return lookAt(account, added);
+    } catch (Unavailable e) {
+      throw e;
+    } catch (RuntimeException e) {
+      if (failures.isEmpty()) LOG.error("an account cannot be traced, and will be tried again", e);
+      failures.put(account, describe(e));
+      busy.add(account);
+      restUntilMillis.put(account, Node.monotonicMillis() + FAILED_REST_MILLIS);
+      return List.of();
+    }
+  }
+
+  static String describe(RuntimeException bug) {
+    return "traces fail with " + bug.getClass().getSimpleName() + "; see the node's log";
+  }
+
   /** {@code added} counts, by trace, the steps that are not yet in the book. */
   private List<Fact> lookAt(String account, Map<String, Integer> added) {
     long beganMillis = Node.monotonicMillis();
     long ageMillis = book.ageMillis();
     List<Fact> facts = new ArrayList<>();
+    // A much-reported account is read once, unless it has too many payments for one statement.
+    List<Statement> whole = new ArrayList<>();
+    LongFunction<Statement> statements =
+        around -> {
+          Statement read = whole.isEmpty() ? payments.statement(account, around) : whole.getFirst();
+          if (whole.isEmpty() && read.allIn() && read.allOut()) whole.add(read);
+          return read;
+        };
     for (Trace trace : book.tracesAt(account)) {
       List<Fact> matches = match(trace, account, ageMillis);
       facts.addAll(matches);
@@ -118,7 +163,7 @@ final class Tracker implements AutoCloseable {
       trace
           .stop(account)
           .filter(stop -> trace.arms(stop, ageMillis))
-          .flatMap(stop -> follow(trace, stop, added))
+          .flatMap(stop -> follow(trace, stop, statements, added))
           .ifPresent(facts::add);
     }
     long nowMillis = Node.monotonicMillis();
@@ -146,14 +191,14 @@ final class Tracker implements AutoCloseable {
     return facts;
   }
 
-  private Optional<Fact> follow(Trace trace, Stop stop, Map<String, Integer> added) {
+  private Optional<Fact> follow(Trace trace, Stop stop, LongFunction<Statement> statements, Map<String, Integer> added) {
     Long since = trace.sinceAt(stop.account());
     int hop = since == null ? stop.hop() : 0;
     long around =
         since != null
             ? since
             : stop.alerts().stream().mapToLong(a -> a.payment().earliest()).min().orElseThrow();
-    Statement statement = payments.statement(stop.account(), around);
+    Statement statement = statements.apply(around);
     Outcome outcome =
         since != null
             ? Rule.DEFAULT.start(statement, since)
@@ -173,7 +218,8 @@ final class Tracker implements AutoCloseable {
     }
     added.merge(trace.id(), steps.size(), Integer::sum);
     omitted.replaceAll((_, count) -> Math.min(count, Gaps.MOST_COUNTED));
-    return steps.isEmpty() && omitted.equals(stop.omitted()) && outcome.armedUntil() == stop.until()
+    boolean endsAlike = Math.abs(outcome.armedUntil() - stop.until()) < NEWSWORTHY_SECONDS;
+    return steps.isEmpty() && omitted.equals(stop.omitted()) && endsAlike
         ? Optional.empty()
         : Optional.of(
             new Fact.Followed(trace.id(), stop.account(), steps, omitted, outcome.armedUntil()));
