@@ -66,6 +66,7 @@ final class StatusCommand extends FolderAction {
         printPublisher(probes, terminal);
       }
       printLevels(probes, terminal);
+      printTraces(probes, terminal);
       terminal.print("%d of %d nodes are healthy.", healthy, nodes.size());
       if (check && healthy < nodes.size()) {
         throw new Failure("the cluster is not healthy.");
@@ -156,6 +157,27 @@ final class StatusCommand extends FolderAction {
     } else {
       bySite.forEach((site, level) -> terminal.print("%s", LevelCommand.describe(site, level)));
     }
+  }
+
+  /** Nothing, while all banks take part and no notice waits. */
+  private static void printTraces(Map<String, Probe> probes, Terminal terminal) {
+    Map<String, NodeStatus.Traces> bySite = new TreeMap<>();
+    for (Probe probe : probes.values()) {
+      NodeStatus status = probe.status().filter(NodeStatus::leads).orElse(null);
+      if (status != null && status.traces() != null) bySite.put(status.site(), status.traces());
+    }
+    List<String> off =
+        bySite.entrySet().stream()
+            .filter(one -> !one.getValue().enabled())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!off.isEmpty()) terminal.print("Traces are off at %s.", String.join(", ", off));
+    bySite.forEach((site, traces) -> {
+      if (traces.unsent() + traces.unmatched() == 0) return;
+      terminal.print(
+          "Notices of traces at %s: %,d undelivered, and %,d with no mirror.",
+          site, traces.unsent(), traces.unmatched());
+    });
   }
 
   private static void printLink(LocalCluster local, Terminal terminal) {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
       "Each bank that it reaches gets an alert for its own account."
     },
     footer = {
-      "  crosscut trace demo-cluster --bank north --transaction T-1041 --reason 'scam report 77'",
+      "  crosscut trace demo-cluster --bank north --transaction T-1041 --reason report-77",
       "  crosscut trace demo-cluster --bank north --account 0071 --since 2027-01-31 --reason mule"
     })
 final class TraceCommand extends FolderAction {

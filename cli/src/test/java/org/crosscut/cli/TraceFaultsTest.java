@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -62,6 +63,9 @@ class TraceFaultsTest {
       String trace = banks.trace("north", "--transaction", "t1");
       banks.awaitOmitted("north", trace, "declined victim south");
       assertEquals(List.of(), banks.feed("south", 0));
+      String status = succeed("status", dir);
+      assertContains(status, "Traces are off at south.");
+      assertContains(status, "at north: 1 undelivered, and 0 with no mirror.");
 
       restartWith(banks, true, 0);
       refuse(

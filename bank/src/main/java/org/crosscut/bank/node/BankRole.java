@@ -267,7 +267,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   }
 
   void serveTraces(Api api, Voter<BankState, ?, ?> voter) {
-    TraceRoutes.start(api, voter, ledger, traces, secret);
+    TraceRoutes.start(api, voter, ledger, traces, secret, marks::isUnexamined);
   }
 
   void requireKnownMembers() {

@@ -26,7 +26,12 @@ import tools.jackson.databind.JsonNode;
 
 /** Judges an analyst's report, at any voter, and logs it. */
 record Starts(
-    Voter<?, ?, ?> voter, Clerk clerk, Ledger ledger, TraceBook book, Notices notices, Allowance allowance) {
+    Voter<?, ?, ?> voter,
+    Clerk clerk,
+    Ledger ledger,
+    TraceBook book,
+    Notices notices,
+    Allowance allowance) {
   private static final int MOST_ID_CHARS = 256;
   private static final int USUAL_DAYS = 3;
 

@@ -88,6 +88,7 @@ public final class TraceBook {
   private final NavigableMap<Long, Place> alerts = new TreeMap<>();
   private final Map<String, Set<String>> tracesByAccount = new HashMap<>();
   private int size;
+  private int unmatched;
 
   // These are this voter's own.
   private Set<String> reached = new HashSet<>();
@@ -232,6 +233,7 @@ public final class TraceBook {
   private void index(Trace trace) {
     traces.put(trace.id(), trace);
     size += trace.size();
+    unmatched += trace.waiting().size();
     trace
         .accounts()
         .forEach(id -> tracesByAccount.computeIfAbsent(id, _ -> new HashSet<>(2)).add(trace.id()));
@@ -239,6 +241,7 @@ public final class TraceBook {
 
   private void unindex(Trace trace) {
     size -= trace.size();
+    unmatched -= trace.waiting().size();
     for (String account : trace.accounts().toList()) {
       tracesByAccount.computeIfPresent(
           account, (_, ids) -> ids.remove(trace.id()) && ids.isEmpty() ? null : ids);
@@ -286,6 +289,10 @@ public final class TraceBook {
   /** It never waits. */
   Allowance.Use use() {
     return use;
+  }
+
+  synchronized int unmatched() {
+    return unmatched;
   }
 
   synchronized int startsToday() {
@@ -403,6 +410,7 @@ public final class TraceBook {
     alerts.clear();
     tracesByAccount.clear();
     size = 0;
+    unmatched = 0;
     Saved saved =
         folder == null || Files.notExists(folder.resolve(FILE))
             ? Saved.NONE

@@ -1,6 +1,5 @@
 package org.crosscut.bank.traces;
 
-import java.util.function.BooleanSupplier;
 import io.javalin.http.Context;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Ledger;
@@ -18,6 +18,7 @@ import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Call;
 import org.crosscut.site.http.CatchingUp;
+import org.crosscut.site.http.NodeStatus;
 import org.crosscut.site.http.Paging;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
@@ -49,7 +50,12 @@ public final class TraceRoutes {
 
   /** Also has the voter move traces on whenever it leads. */
   public static void start(
-      Api api, Voter<?, ?, ?> voter, Ledger ledger, TraceBook book, byte[] secret, BooleanSupplier isUnexamined) {
+      Api api,
+      Voter<?, ?, ?> voter,
+      Ledger ledger,
+      TraceBook book,
+      byte[] secret,
+      BooleanSupplier isUnexamined) {
     Clerk clerk = new Clerk(voter, isUnexamined);
     TraceRoutes routes = new TraceRoutes(clerk, ledger, book, secret);
     new Tracer(clerk, book, ledger.recent(), routes.notices, routes.allowance).start();
@@ -58,6 +64,7 @@ public final class TraceRoutes {
     api.get("/v1/traces/{id}", Api.ANALYSIS, Action.READ_TRACE, routes::read);
     api.get("/v1/alerts", Api.ANALYSIS, Action.READ_ALERTS, routes::alerts);
     routes.add(api.metrics());
+    api.tellOfTraces(() -> new NodeStatus.Traces(routes.isOn(), routes.unsent(), book.unmatched()));
   }
 
   private void start(Context request) {
@@ -165,10 +172,12 @@ public final class TraceRoutes {
             .map(Stop::account)
             .distinct()
             .count());
-    counts.put("waiting", all.stream().flatMap(t -> t.stillWaiting(ageMillis)).count());
-    counts.put(
-        "unsent",
-        voter.members().numbers().stream().mapToLong(bank -> book.standing(bank).due()).sum());
+    counts.put("unmatched", (long) book.unmatched());
+    counts.put("unsent", unsent());
     return counts;
+  }
+
+  private long unsent() {
+    return voter.members().numbers().stream().mapToLong(bank -> book.standing(bank).due()).sum();
   }
 }

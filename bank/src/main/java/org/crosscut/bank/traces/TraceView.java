@@ -1,8 +1,8 @@
 package org.crosscut.bank.traces;
 
-import java.time.temporal.ChronoUnit;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -99,7 +99,8 @@ record TraceView(int bank, Membership members, TraceBook book, Notices notices) 
   }
 
   private Account account(Trace trace, Stop stop, long ageMillis) {
-    Instant disarmed = Instant.now().plusMillis(stop.ageMillis() + TraceBook.LIVE_MILLIS - ageMillis);
+    Instant disarmed =
+        Instant.now().plusMillis(stop.ageMillis() + TraceBook.LIVE_MILLIS - ageMillis);
     long until = Math.min(stop.until(), disarmed.truncatedTo(ChronoUnit.DAYS).getEpochSecond());
     return new Account(
         stop.account(),

@@ -46,11 +46,7 @@ final class Tracer {
   private volatile @Nullable String failure;
 
   Tracer(
-      Clerk clerk,
-      TraceBook book,
-      RecentPayments payments,
-      Notices notices,
-      Allowance allowance) {
+      Clerk clerk, TraceBook book, RecentPayments payments, Notices notices, Allowance allowance) {
     this.clerk = clerk;
     voter = clerk.voter();
     this.book = book;

@@ -1,10 +1,5 @@
 package org.crosscut.bank.traces;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import org.crosscut.base.Unavailable;
-import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,12 +10,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.RecentPayments;
 import org.crosscut.ledger.trace.Outcome;
 import org.crosscut.ledger.trace.Payment;
 import org.crosscut.ledger.trace.Rule;
 import org.crosscut.ledger.trace.Statement;
 import org.crosscut.site.node.Node;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One leader's look at each account that a trace has reached, or that has a new row since: which
@@ -191,7 +191,8 @@ final class Tracker implements AutoCloseable {
     return facts;
   }
 
-  private Optional<Fact> follow(Trace trace, Stop stop, LongFunction<Statement> statements, Map<String, Integer> added) {
+  private Optional<Fact> follow(
+      Trace trace, Stop stop, LongFunction<Statement> statements, Map<String, Integer> added) {
     Long since = trace.sinceAt(stop.account());
     int hop = since == null ? stop.hop() : 0;
     long around =

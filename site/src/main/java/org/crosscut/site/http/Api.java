@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.crosscut.base.Room;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.Tokens.Role;
@@ -22,6 +23,7 @@ import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +56,7 @@ public final class Api {
   private final Downloads downloads;
   private final Reads reads;
   private final List<Route> routes = new ArrayList<>();
+  Supplier<NodeStatus.@Nullable Traces> traces = () -> null;
 
   public Api(Voter<?, ?, ?> voter, ServedClusterings clusterings) throws IOException {
     this.voter = voter;
@@ -73,6 +76,11 @@ public final class Api {
 
   public Metrics metrics() {
     return metrics;
+  }
+
+  /** Has the node's status say this too. It must be quick. */
+  public void tellOfTraces(Supplier<NodeStatus.@Nullable Traces> status) {
+    traces = status;
   }
 
   public Auditor auditor() {

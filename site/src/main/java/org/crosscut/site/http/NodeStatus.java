@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param stage of the running round at this site, or empty
  * @param team at the leader, the nodes that computed its newest attempt, by rank
  * @param standing at a bank, what this voter has prepared for the next round, in words
+ * @param traces absent at a hub, and before release 0.7
  * @param bank whether the site is one
  * @param hub the site that publishes, as far as this one has logged
  * @param hubEpoch rises with each takeover
@@ -45,6 +46,7 @@ public record NodeStatus(
     String stage,
     List<String> team,
     @Nullable String standing,
+    @Nullable Traces traces,
     @Nullable Long latest,
     boolean bank,
     @Nullable String hub,
@@ -60,6 +62,13 @@ public record NodeStatus(
    */
   public record Level(
       int site, boolean held, Levels offered, @Nullable Integer consortium, List<String> awaited) {}
+
+  /**
+   * @param enabled whether the bank takes part, and is at a level that lets it
+   * @param unsent its notices that other banks have yet to take
+   * @param unmatched their notices for which it has no mirror
+   */
+  public record Traces(boolean enabled, long unsent, long unmatched) {}
 
   public boolean healthy() {
     return ready && !takingOver && unreachable.isEmpty() && troubles.isEmpty();

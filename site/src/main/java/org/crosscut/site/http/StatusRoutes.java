@@ -40,7 +40,8 @@ public final class StatusRoutes {
     api.get("/readyz", Api.NO_TOKEN, request -> request.status(voter.ready() ? 200 : 503));
     LevelRoutes.add(api, voter);
     VoterRoutes.add(api, voter);
-    api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
+    api.get(
+        "/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter, api.traces.get())));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
     api.metrics()
@@ -73,7 +74,7 @@ public final class StatusRoutes {
     return !behind && health != null && health.refused() ? "refused" : "catching_up";
   }
 
-  public static NodeStatus status(Voter<?, ?, ?> voter) {
+  private static NodeStatus status(Voter<?, ?, ?> voter, NodeStatus.@Nullable Traces traces) {
     NodeConfig config = voter.node().config();
 
     Optional<Bulletin> told = voter.bulletin();
@@ -101,6 +102,7 @@ public final class StatusRoutes {
         told.map(b -> b.health().stage()).orElse(""),
         voter.tenure().map(Tenure::team).orElse(List.of()),
         voter.node().readiness(),
+        traces,
         voter
             .served()
             .flatMap(SiteState::latest)
