@@ -38,6 +38,11 @@ final class TileGraph {
   /** One edge in this many is held out of the rows; a power of two. */
   private static final int HELD_OUT = 8;
 
+  // An entry's fate. An edge that is held out is listed at its lower row.
+  private static final int KEPT = 1;
+  private static final int LISTED = 2;
+  private static final int NEAR = Integer.MIN_VALUE;
+
   // A tally is a voter's stamp, above a sum of votes times appeal, above a label.
   private static final int LABEL_BITS = 11;
   static final int MOST_LABELS = (1 << LABEL_BITS) - OFFSET;
@@ -63,7 +68,8 @@ final class TileGraph {
 
   // By entry of a chunk.
   private int[] vote = new int[0];
-  private int[] rowsBegun = new int[0];
+  private int[] rowOf = new int[0];
+  private int[] fate = new int[0];
   private int[] keptBefore = new int[0];
   private long[] sumsBefore = new long[0];
 
@@ -98,10 +104,9 @@ final class TileGraph {
       reader.read(from + v, from + v + count);
       makeRoom(reader.size());
       entry = IntArrays.grow(entry, start[v] + reader.size() + 1);
-      heldOut = LongArrays.grow(heldOut, heldOutCount + reader.size());
       toVotes(reader.weight(), reader.size(), scale, vote);
       for (int i = 1; i < count; i++) {
-        rowsBegun[reader.start()[i]]++;
+        rowOf[reader.start()[i]]++;
       }
       sift(reader.target(), reader.size(), from, v);
       entries += reader.size();
@@ -114,7 +119,8 @@ final class TileGraph {
   private void makeRoom(int entries) {
     if (vote.length <= entries) {
       vote = new int[2 * entries + 1];
-      rowsBegun = new int[vote.length];
+      rowOf = new int[vote.length];
+      fate = new int[vote.length];
       keptBefore = new int[vote.length];
       sumsBefore = new long[vote.length];
     }
@@ -154,38 +160,78 @@ final class TileGraph {
     }
   }
 
-  /** Sorts a chunk's entries into kept, held out and far. Each flag is -1 or 0. */
+  /**
+   * Sorts a chunk's entries into kept, held out and far, and uses the targets up. In one loop its
+   * arrays would not fit the registers.
+   */
   private void sift(int[] target, int size, int from, int firstRow) {
-    int[] kept = entry;
-    long[] held = heldOut;
-    int[] votes = vote;
-    int[] begun = rowsBegun;
-    int[] before = keptBefore;
-    long[] sums = sumsBefore;
-    Hoist.arrays(target, kept, held, votes);
-    Hoist.arrays(begun, before, sums);
-    int last = rows - 1;
-    int at = start[firstRow];
-    int out = heldOutCount;
-    long sum = 0;
+    toRows(rowOf, size, firstRow);
+    pack(target, vote, rowOf, fate, size, from, rows - 1);
+    addUp(vote, fate, sumsBefore, size);
+    keep(target, fate, size, start[firstRow]);
+    holdOut(target, size);
+    Arrays.fill(rowOf, 0, size + 1, 0);
+  }
+
+  /** Given how many rows begin at each entry. */
+  private static void toRows(int[] row, int size, int firstRow) {
     for (int e = 0, v = firstRow; e < size; e++) {
-      v += begun[e];
+      v += row[e];
+      row[e] = v;
+    }
+  }
+
+  private static void pack(
+      int[] target, int[] vote, int[] row, int[] fate, int size, int from, int last) {
+    Hoist.arrays(target, vote, row, fate);
+    for (int e = 0; e < size; e++) {
       int other = target[e] - from;
       int inside = ~(other | (last - other)) >> 31;
-      int isHeld = (((v + other) & (HELD_OUT - 1)) - 1) >> 31;
-      int packed = other << NEIGHBOUR_SHIFT | votes[e] << 1;
+      int isHeld = (((row[e] + other) & (HELD_OUT - 1)) - 1) >> 31;
+      fate[e] = inside & (NEAR | (~isHeld & KEPT) | (isHeld & (row[e] - other) >> 31 & LISTED));
+    }
+    for (int e = 0; e < size; e++) {
+      target[e] = (target[e] - from) << NEIGHBOUR_SHIFT | vote[e] << 1;
+    }
+  }
+
+  /** The votes in the tile, above all votes. */
+  private static void addUp(int[] vote, int[] fate, long[] before, int size) {
+    Hoist.arrays(vote, fate, before);
+    long sum = 0;
+    for (int e = 0; e < size; e++) {
+      before[e] = sum;
+      sum += (long) (vote[e] & fate[e] >> 31) << Integer.SIZE | vote[e];
+    }
+    before[size] = sum;
+  }
+
+  private void keep(int[] packed, int[] fates, int size, int first) {
+    int[] kept = entry;
+    int[] before = keptBefore;
+    Hoist.arrays(packed, fates, kept, before);
+    int at = first;
+    for (int e = 0; e < size; e++) {
       before[e] = at;
-      sums[e] = sum;
-      sum += (long) (votes[e] & inside) << Integer.SIZE | votes[e];
-      kept[at] = packed;
-      at -= inside & ~isHeld;
-      held[out] = (long) v << Integer.SIZE | Integer.toUnsignedLong(packed);
-      out += (inside & isHeld & (v - other)) >>> 31;
+      kept[at] = packed[e];
+      at += fates[e] & KEPT;
     }
     before[size] = at;
-    sums[size] = sum;
-    heldOutCount = out;
-    Arrays.fill(begun, 0, size + 1, 0);
+  }
+
+  private void holdOut(int[] packed, int size) {
+    int[] listed = fate;
+    int count = 0;
+    for (int e = 0; e < size; e++) {
+      int isListed = (listed[e] & LISTED) >> 1;
+      listed[count] = e;
+      count += isListed;
+    }
+    heldOut = LongArrays.grow(heldOut, heldOutCount + count);
+    for (int i = 0; i < count; i++) {
+      heldOut[heldOutCount++] =
+          (long) rowOf[listed[i]] << Integer.SIZE | Integer.toUnsignedLong(packed[listed[i]]);
+    }
   }
 
   /** Returns how many of the chunk's rows take part. */
