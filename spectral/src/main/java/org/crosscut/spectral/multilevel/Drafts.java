@@ -33,12 +33,15 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   /**
    * From the communities that tiles show, and regions that grow around random seeds. Most graphs
    * need no other draft, so this one keeps the given array by slot.
+   *
+   * @param mayGiveUp where a sketch will do better; the result is then empty
    */
-  Draft fromSeeds(HeadStart tiles, int[] label, long seed) {
+  Optional<Draft> fromSeeds(HeadStart tiles, int[] label, boolean mayGiveUp, long seed) {
     progress.stage("regions");
-    return aggregated(
-            label, all -> all.growFrom(tiles), all -> all.purifyOrSettle(this::voters), seed)
-        .search(goal(k, WHOLE), this::byEigenvectors, true);
+    Regions regions = merged(label, all -> all.growFrom(tiles), seed);
+    return regions.purifyOrSettle(this::voters, mayGiveUp)
+        ? Optional.of(aggregated(label, regions).search(goal(k, WHOLE), this::byEigenvectors, true))
+        : Optional.empty();
   }
 
   /**
@@ -50,12 +53,14 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     progress.stage("sketch");
     votes.graph().store();
     int cells = tuning.cellsACluster() * k;
-    Level level =
-        aggregated(
-            new int[graph.slots()],
-            regions -> regions.growFrom(free -> Cells.of(votes.graph(), free, k, cells, seed)),
-            Regions::purify,
+    int[] label = new int[graph.slots()];
+    Regions regions =
+        merged(
+            label,
+            all -> all.growFrom(free -> Cells.of(votes.graph(), free, k, cells, seed)),
             seed);
+    regions.purify();
+    Level level = aggregated(label, regions);
     return level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node), false);
   }
 
@@ -259,15 +264,17 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     return new Goal(clusters, votes.noiseRetention(), cut, tuning);
   }
 
-  private Level aggregated(
-      int[] label, Consumer<Regions> growth, Consumer<Regions> purifying, long seed) {
+  private Regions merged(int[] label, Consumer<Regions> growth, long seed) {
     core.labelSlots(label);
     Regions regions = regions(votes.graph(), label, core, k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
     regions.merge(core.trees(), spareNodes(k));
     progress.stage("purify");
-    purifying.accept(regions);
+    return regions;
+  }
+
+  private Level aggregated(int[] label, Regions regions) {
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
     regions.separate(votes.inChain());
     progress.stage("eigenvectors");

@@ -20,6 +20,7 @@ import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.search.Merit;
 import org.crosscut.spectral.search.Search;
+import org.crosscut.spectral.sketch.Sketch;
 import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 
@@ -32,6 +33,11 @@ public final class Multilevel implements AutoCloseable {
 
   /** Where few move, what they set going is left to the refinement on raw edges. */
   private static final double CALM_REFINING = 0.03;
+
+  private static final double MOST_FAINT_SHARE = 0.25;
+
+  /** A sketch has about a column for each of so many, and shows them as well as anything can. */
+  private static final int FEW_CLUSTERS = 2 * Sketch.COLUMNS;
 
   private final Graph graph;
   private final Islands islands;
@@ -137,7 +143,31 @@ public final class Multilevel implements AutoCloseable {
   }
 
   private Outcome cluster(HeadStart tiles, int[] bySlot) {
-    Entry seeded = new Entry(plain, plain.fromSeeds(tiles, bySlot, seed), false);
+    return plain
+        .fromSeeds(tiles, bySlot, true, seed)
+        .map(this::fromFirst)
+        .orElseGet(() -> fromSketch(tiles, bySlot));
+  }
+
+  /** The regions get their chance only if the sketch leaves many communities faint. */
+  private Outcome fromSketch(HeadStart tiles, int[] bySlot) {
+    sketched = true;
+    Drafts drafts = withPaths();
+    Entry best = clarified(drafts, plain.fromSketch(seed));
+    Search.Verdict verdict = best.draft().verdict();
+    if ((k > FEW_CLUSTERS ? verdict.faint() : verdict.chance()) > MOST_FAINT_SHARE * k) {
+      Draft seeded = plain.fromSeeds(tiles, bySlot, false, seed).orElseThrow();
+      best = better(clarified(drafts, seeded), best);
+    }
+    return inDoubt(drafts, best);
+  }
+
+  private Drafts withPaths() {
+    return plain.with(groups.withPaths(plain.core(), plain.votes()));
+  }
+
+  private Outcome fromFirst(Draft draft) {
+    Entry seeded = new Entry(plain, draft, false);
     Search.Verdict first = seeded.draft().verdict();
     boolean isInDoubt = isInDoubt(seeded);
     if (!isInDoubt && first.unclear() + first.neighbours() > tolerated) {
@@ -152,15 +182,20 @@ public final class Multilevel implements AutoCloseable {
           new Solution(finished(seeded), islands.count(), weak, false, false), false, true);
     }
 
-    Drafts drafts = plain.with(groups.withPaths(plain.core(), plain.votes()));
+    Drafts drafts = withPaths();
     Entry best = clarified(drafts, seeded.draft());
     if (mayBeMisled(best)) {
       sketched = true;
       best = better(best, clarified(drafts, plain.fromSketch(seed)));
     }
-    if (lacksLabels(best)) {
-      best = better(best, clarified(drafts.withoutRings(), best.draft()));
-    }
+    return inDoubt(drafts, best);
+  }
+
+  private Outcome inDoubt(Drafts drafts, Entry leader) {
+    Entry best =
+        lacksLabels(leader)
+            ? better(leader, clarified(drafts.withoutRings(), leader.draft()))
+            : leader;
     int[] label = finished(best);
     boolean fitsK =
         best.draft().communities() == k && !hasPieceOfChain(label, best.drafts().core());

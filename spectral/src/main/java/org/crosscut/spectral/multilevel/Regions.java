@@ -59,6 +59,9 @@ final class Regions {
 
   private static final double MOST_LOOSE_SHARE = 0.7;
 
+  /** Regions lose a faint community the more, the larger it is. A sketch does not. */
+  private static final int FEWEST_IN_LARGE_CLUSTER = 8192;
+
   private static final int GRAIN = 1 << 16;
 
   private final Graph graph;
@@ -232,21 +235,27 @@ final class Regions {
    * still mixed, and {@link Settling} takes over. That may let a region flood several communities.
    *
    * @param believers marks the owned vertices that would take part in that
+   * @param mayGiveUp where communities are large, and slow to appear
+   * @return false if it has
    */
-  void purifyOrSettle(Supplier<long[]> believers) {
+  boolean purifyOrSettle(Supplier<long[]> believers, boolean mayGiveUp) {
     int sweeps = tuning.purifyingSweeps();
     if (Effort.isLarge(graph) && uncovered > LEAST_PURIFIED_SHARE) {
       firm = voteAgain(new Series(PROBING_SWEEPS, 0, wantedRegions() / 2));
       sweeps -= PROBING_SWEEPS;
       long loose = Collectives.sum(graph.team(), graph.owned() - Marks.count(firm));
       if (loose > MOST_LOOSE_SHARE * vertices) {
-        Settling.amongInPlace(graph, label, believers.get(), count(), seed);
+        boolean isHasty = mayGiveUp && vertices / k >= FEWEST_IN_LARGE_CLUSTER;
+        if (!Settling.amongInPlace(graph, label, believers.get(), count(), isHasty, seed)) {
+          return false;
+        }
         cover.adopt(count());
         cover.dropEmpty();
-        return;
+        return true;
       }
     }
     purify(sweeps);
+    return true;
   }
 
   private void purify(int sweeps) {

@@ -51,6 +51,11 @@ final class Settling {
   /** Sweeps end with one that moves a smaller share of the accounts. */
   private static final double CALM_SHARE = 0.03;
 
+  /** If a sweep moves this share after so many turns, large communities will not all appear. */
+  private static final double RESTLESS_SHARE = 0.16;
+
+  private static final int TRIAL_TURNS = 11;
+
   /** The couplings' scale is taken from about so many. */
   private static final double SAMPLED_ROWS = 1 << 18;
 
@@ -91,6 +96,11 @@ final class Settling {
    * @param members marks the owned vertices that may move; all take part
    */
   static void moveInPlace(Graph votes, int[] label, long[] members, int count, long seed) {
+    var _ = moveInPlace(votes, label, members, count, false, seed);
+  }
+
+  private static boolean moveInPlace(
+      Graph votes, int[] label, long[] members, int count, boolean mayGiveUp, long seed) {
     double[] size = Vertices.sizes(votes, label, count);
     double all = Arrays.stream(size).sum();
     // What a neighbour in each community says. One in a giant says little, since chance would put
@@ -101,22 +111,31 @@ final class Settling {
     Settling settling =
         new Settling(votes, label, members, count, Math.max(LEAST_STRENGTH, STRENGTH_A_NAT * mean));
     Vertices.setAll(label, label.length, v -> label[v] << BELIEF_BITS | ONE / 2);
-    settling.run(size, Arrays.stream(nats).map(of -> of / mean).toArray(), seed);
+    double[] evidence = Arrays.stream(nats).map(of -> of / mean).toArray();
+    boolean ended = settling.run(size, evidence, mayGiveUp, seed);
     Vertices.setAll(label, label.length, v -> label[v] >> BELIEF_BITS);
+    return ended;
   }
 
   /** The same, and the other owned vertices keep their labels unheard. The halo is left right. */
   static void amongInPlace(Graph votes, int[] label, long[] members, int count, long seed) {
+    var _ = amongInPlace(votes, label, members, count, false, seed);
+  }
+
+  /** The same, but it may give up early if many keep moving, and then returns false. */
+  static boolean amongInPlace(
+      Graph votes, int[] label, long[] members, int count, boolean mayGiveUp, long seed) {
     int[] silent =
         Marks.list(Marks.filter(Marks.others(members, votes.owned()), v -> label[v] >= 0));
     int[] kept = Tables.select(label, silent);
     Vertices.assign(votes, label, silent, Regions.OUT);
-    moveInPlace(votes, label, members, count, seed);
+    boolean ended = moveInPlace(votes, label, members, count, mayGiveUp, seed);
     Vertices.assign(votes, label, silent, kept);
+    return ended;
   }
 
   /** The evidence is by community, and 1 for the mean account's. */
-  private void run(double[] first, double[] evidence, long seed) {
+  private boolean run(double[] first, double[] evidence, boolean mayGiveUp, long seed) {
     double[] size = first.clone();
 
     double calm = CALM_SHARE * votes.partition().total();
@@ -132,9 +151,15 @@ final class Settling {
         first[c] += DRIFT * (size[c] - first[c]);
       }
       if (turn > 2 && 2 * change[count] <= calm) {
-        return;
+        return true;
+      }
+      if (mayGiveUp
+          && turn == TRIAL_TURNS
+          && 2 * change[count] > RESTLESS_SHARE * votes.partition().total()) {
+        return false;
       }
     }
+    return true;
   }
 
   /** Half of the accounts vote. Returns the change in each size, and last the number of moves. */

@@ -155,6 +155,15 @@ class EffortTest {
     assertTrue(stages.contains("sketch"), stages.toString());
   }
 
+  @Test
+  void regionsThatStayRestlessGiveWayToTheSketch() {
+    Families all = Families.of(4, 8400, 0, 0.6);
+    double purity = purity(solve(2, all.vertices, all.edges, all.towns), all.townOf);
+    assertTrue(purity > 0.7, purity + " are with their town");
+    assertTrue(stages.contains("sketch"), stages.toString());
+    assertEquals(1, Collections.frequency(stages, "eigenvectors"), stages.toString());
+  }
+
   /** Quarters of one town would be twice as loose as any cluster of a run with no spare label. */
   @Test
   void aFewSpareLabelsEachHalveACommunity() {
