@@ -21,10 +21,11 @@ Two followers that each prepare both districts hourly spend 1.8% of a bank's cor
 
 **The disk is the fold's roofline.** Sums take 6.7 to 8.4 bytes a pair. A range reads 2.3 to 2.8 GB of them, 0.5 of layout and 0.3 of tail. Real disks [gave 200 to 470 MB/s](thirty-two-machines.md), so files that have left the page cache cost 7 to 18 s.
 A running preparation may well push them out. The fold's own profile is flat: no loop has a tenth. Patched columns would save perhaps a seventh of the bytes, and were not built.
+Nor was a preparation that adds the tail to the old files. It would cost about what a fold does and leave the cache alone, but a day that leaves the window would still need the ledger.
 
 | Change | By itself, at 65 million pairs |
 |---|---|
-| Columns of as few bits as each 2,048 sums need, in place of the prototype's 32 | 10.8 → 8.4 bytes a pair, with counts and any scale |
+| Columns of as few bits as each 2,048 sums need, in place of the prototype's 32 | 8.4 bytes a pair, with counts and any scale, where it had 10.8 on a like bank |
 | Fetching the sorted tail's words in a loop of their own | That miss of the cache had been 20% of the fold, and is 1% |
 | With that: rounding in a vector loop, and joining only where a pair has both directions | 3.2 → 2.5 CPU s for the three together |
 | The layout, and the banks of accounts with no vertex, are copied beside the tiles | Not timed. A round would have fetched 0.5 GB from the voters, and for a few thousand newcomers every page of names. |
@@ -51,6 +52,7 @@ Both ranges decide alike, from the cut alone. A preparation sees the same signs 
 | The share of pairs inside tiles, of what it was | 95% | 90% |
 | Spares taken | Half | Too few are left |
 | Pairs with an end that has no vertex | 1 in 24 | 1 in 12 |
+| Pairs, of what they were; a tile's pairs set its reader's heap | 150% | 300% |
 
 The first count is free, since chunks have kinds. It replaces the [kept blocks'](kept-blocks.md#kept-blocks) sample. To have it counted alike, a new layout sorts its pairs once, which is a quarter of its cost.
 With 5% of the accounts in other communities and 2% replaced, a round on the old layouts sent 0.8% more than a fresh cluster, and placed 99.75% of the accounts against 99.74%. With all moved it was the fresh round (`LaidOutRoundTest`).

@@ -31,6 +31,9 @@ final class Payers {
   /** Which accounts are in one community: those that are equal modulo this. */
   int communities = COMMUNITIES;
 
+  /** Whether all payees are at the payers' bank. */
+  boolean isLocal;
+
   private final Random random;
   private final Voter voter;
   private final List<Row> sent = new ArrayList<>();
@@ -86,7 +89,8 @@ final class Payers {
     int payee = first + random.nextInt(accounts);
     if (random.nextInt(10) > 0) payee += Math.floorMod(payer - payee, communities);
     List<Integer> members = voter.members();
-    int bank = random.nextInt(4) > 0 ? Voter.SELF : members.get(random.nextInt(members.size()));
+    int bank =
+        isLocal || random.nextInt(4) > 0 ? Voter.SELF : members.get(random.nextInt(members.size()));
     int back = random.nextInt(20) > 0 ? 0 : random.nextInt(-2, 3);
     LocalDate day = LocalDate.ofInstant(voter.now, ZoneOffset.UTC).minusDays(back);
     // Other banks have fewer accounts, so that most ghosts are old ones.

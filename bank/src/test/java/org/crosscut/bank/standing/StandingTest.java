@@ -194,6 +194,18 @@ class StandingTest {
   }
 
   @Test
+  void tilesMayNotGrowWithoutLimitAmongTheSameAccounts() throws IOException {
+    payers.isLocal = true;
+    payers.pay(12_000);
+    Layout layout = voter.makeLayout();
+    payers.pay(12_000);
+    assertTrue(voter.prepare(layout, 0).orElseThrow().isWorn());
+    assertFalse(night(layout, Weighting.AMOUNT, 1).hasOwnLayout());
+    payers.pay(25_000);
+    assertTrue(night(layout, Weighting.AMOUNT, 1).hasOwnLayout());
+  }
+
+  @Test
   void aSweepOrANewMemberAfterThePinMakesTheRoundReadOnTheSameLayout() throws IOException {
     payers.pay(30_000);
     Layout layout = prepared(voter.makeLayout(), false);

@@ -118,7 +118,9 @@ public final class StandingBench implements Progress {
       layout = Layout.make(source(pin.settled()));
       for (int district = 0; district < layout.districts(); district++) {
         stage("prepare");
-        Standing.prepare(files, layout, district, pin.mark(), source(pin.settled())).orElseThrow();
+        var _ =
+            Standing.prepare(files, layout, district, pin.mark(), source(pin.settled()))
+                .orElseThrow();
       }
       stage("");
     }

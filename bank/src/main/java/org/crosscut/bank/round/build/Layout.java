@@ -56,6 +56,9 @@ public final class Layout {
   /** Below this a new one is made in the background, before a round has to. */
   private static final double WORN_BELOW = 0.95;
 
+  /** A tile's pairs set the heap of whoever reads it. A new layout is asked for at half of this. */
+  private static final int MOST_GROWTH = 3;
+
   private final IntFunction<byte[]> files;
   private final long name;
   private final long numbering;
@@ -185,14 +188,16 @@ public final class Layout {
     return numbering == itsNumbering && members.equals(itsMembers);
   }
 
-  /** Whether its blocks still do for a share that has so many pairs, and so many inside tiles. */
+  /** Whether its tiles still do for a share that has so many pairs, and so many inside tiles. */
   boolean suits(long pairsNow, long insideNow) {
-    return (double) insideNow * pairs() >= LEAST_REMAINING * LongStream.of(inside).sum() * pairsNow;
+    return pairsNow <= MOST_GROWTH * pairs()
+        && (double) insideNow * pairs() >= LEAST_REMAINING * LongStream.of(inside).sum() * pairsNow;
   }
 
   /** Whether they may soon not, by the same counts of one district. */
   public boolean isWorn(int district, long pairsNow, long insideNow) {
-    return (double) insideNow * pairs[district] < WORN_BELOW * inside[district] * pairsNow;
+    return 2 * pairsNow > MOST_GROWTH * pairs[district]
+        || (double) insideNow * pairs[district] < WORN_BELOW * inside[district] * pairsNow;
   }
 
   /** Reads it for a cut or a pin. */

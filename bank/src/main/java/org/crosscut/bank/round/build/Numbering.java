@@ -99,7 +99,7 @@ final class Numbering {
 
   /** An id's bin, above 32 bits of how far along that it lies. */
   private long spot(int run, int id) {
-    long bins = firstBin[run + 1] - firstBin[run];
+    long bins = (long) firstBin[run + 1] - firstBin[run];
     return ((long) firstBin[run] << Integer.SIZE)
         + Math.unsignedMultiplyHigh(holders.hash(id), bins << Integer.SIZE);
   }
