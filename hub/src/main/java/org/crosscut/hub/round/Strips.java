@@ -1,5 +1,7 @@
 package org.crosscut.hub.round;
 
+import java.util.function.BooleanSupplier;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +48,6 @@ final class Strips {
   /** The rows of each become whole in order. */
   private final int[] stretches;
 
-  private final int[] wholeUpTo;
 
   /** The strips that have been written, by their first row. */
   private final Map<Integer, Range> done = new HashMap<>();
@@ -74,7 +75,7 @@ final class Strips {
             v ->
                 Math.ceilDiv(near.beyondReach(first + v) - first, GraphWriter.STRETCH)
                     * GraphWriter.STRETCH);
-    this.wholeUpTo = stretches.clone();
+    
     this.waves =
         new Waves(tiling, Math.clamp(share, GraphWriter.STRETCH, MOST_ROWS), 1)
             .of(team.rank(), stretches);
@@ -85,14 +86,18 @@ final class Strips {
   /** Collective. */
   Written write() {
     Aside<Boolean> writing = new Aside<>("rows", this::writeAll);
+    // Each fills the cores that the other leaves idle at the end of a batch.
+    Aside<Boolean> searching = new Aside<>("tiles", this::searchAll);
     try {
       for (List<Range> wave : waves) {
         if (!isWritten(wave)) writing.await();
         survey.share(v -> wave.stream().anyMatch(strip -> v >= strip.from() && v < strip.to()));
       }
       writing.await();
-    } finally {
-      writing.stop();
+ searching.await();
+ } finally {
+ writing.stop();
+ searching.stop();
     }
     Graph graph = writer.finish();
     return new Written(graph, survey.finish(graph.team()), tiles);
@@ -115,7 +120,7 @@ final class Strips {
         writer.publish();
         Parallel.forEach(ready.size(), i -> survey.measure(ready.get(i).from(), ready.get(i).to()));
         tell(() -> ready.forEach(strip -> done.put(strip.from(), strip)));
-        if (searchesTiles) Parallel.forEach(stretches.length - 1, this::search);
+        
       }
       uploaded.awaitAll();
       return true;
@@ -124,14 +129,26 @@ final class Strips {
     }
   }
 
-  private void search(int stretch) {
-    int before = wholeUpTo[stretch];
-    for (Range next;
-        wholeUpTo[stretch] < stretches[stretch + 1]
-            && (next = done.get(wholeUpTo[stretch])) != null; ) {
-      wholeUpTo[stretch] = next.to();
+  private boolean searchAll() {
+    for (int[] searched = stretches; searchesTiles; ) {
+      int[] before = searched;
+      if (!await(() -> !Arrays.equals(wholeUpTo(), before))) break;
+ int[] whole = wholeUpTo();
+      Parallel.forEach(whole.length - 1, i -> tiles.advance(i, whole[i], writer::rows));
+      searched = whole;
     }
-    if (wholeUpTo[stretch] > before) tiles.advance(stretch, wholeUpTo[stretch], writer::rows);
+    return true;
+  }
+
+  /** By stretch, its first row that is not written yet. */
+  private synchronized int[] wholeUpTo() {
+    int[] whole = stretches.clone();
+    for (int i = 0; i + 1 < whole.length; i++) {
+      for (Range next; whole[i] < stretches[i + 1] && (next = done.get(whole[i])) != null; ) {
+        whole[i] = next.to();
+      }
+    }
+    return whole;
   }
 
   private synchronized void tell(Runnable change) {
@@ -140,10 +157,15 @@ final class Strips {
   }
 
   /** Waits until it is, or the writing has failed. */
-  synchronized boolean isWritten(List<Range> wave) {
+  boolean isWritten(List<Range> wave) {
+    return await(() -> wave.stream().allMatch(strip -> done.containsKey(strip.from())));
+  }
+
+  /** Returns false if the writing ends first. */
+  private synchronized boolean await(BooleanSupplier condition) {
     try {
-      while (!hasEnded && !wave.stream().allMatch(done::containsValue)) wait();
-      return wave.stream().allMatch(done::containsValue);
+      while (!hasEnded && !condition.getAsBoolean()) wait();
+      return condition.getAsBoolean();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Aborted("interrupted", e);
