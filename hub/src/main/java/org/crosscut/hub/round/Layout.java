@@ -112,7 +112,11 @@ final class Layout {
   }
 
   Tiling tiling(int ranks) {
-    return new Tiling(rows(), secondStream, ranks);
+    long[] crossing =
+        headers.stream()
+            .mapToLong(header -> header.peers().stream().mapToLong(peer -> (long) peer.ghosts() + peer.paid()).sum())
+            .toArray();
+    return new Tiling(rows(), crossing, secondStream, ranks);
   }
 
   /** By bank. */

@@ -14,12 +14,14 @@ import org.crosscut.protocol.wire.PageBundles;
  * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
  * upload, so a rank can fetch a part the moment that it arrives.
  *
- * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of
- * whole pages.
+ * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of whole pages, with about its share of the entries.
  */
 final class Tiling {
   /** From this size of team on, rank 0 owns no rows: it needs its heap for the coarse graph. */
   private static final int RANKS_THAT_SPARE_THE_FIRST = 16;
+
+  /** In rows. Fitted to uneven banks, with a far entry as two near ones. */
+  private static final double WORK_A_GHOST = 0.15;
 
   /** The rows of one of a bank's {@link EdgePage}s. */
   record Page(int bank, int index, int firstVertex, int rows) {
@@ -40,11 +42,14 @@ final class Tiling {
 
   /** For banks that each send their pages in order. */
   Tiling(int[] rowsOfBank, int ranks) {
-    this(rowsOfBank, new int[rowsOfBank.length], ranks);
+    this(rowsOfBank, new long[rowsOfBank.length], new int[rowsOfBank.length], ranks);
   }
 
-  /** {@code secondStream} is by bank, as in its {@link Announcement}. */
-  Tiling(int[] rowsOfBank, int[] secondStream, int ranks) {
+  /**
+   * @param crossing by bank, its ghosts and those that others have of its accounts
+   * @param secondStream by bank, as in its {@link Announcement}
+   */
+  Tiling(int[] rowsOfBank, long[] crossing, int[] secondStream, int ranks) {
     this.banks = Layout.ranges("accounts", Arrays.stream(rowsOfBank));
     int[] sizes = new int[2 * rowsOfBank.length];
     for (int bank = 0; bank < rowsOfBank.length; bank++) {
@@ -52,7 +57,7 @@ final class Tiling {
       sizes[2 * bank + 1] = rowsOfBank[bank] - sizes[2 * bank];
     }
     this.streams = Partition.ofSizes(sizes);
-    this.even = Partition.evenFrom(ranks - workers(ranks), banks.total(), ranks);
+    this.even = byWork(banks, crossing, ranks);
     int[] owned = new int[ranks];
     while (pages.size() < ranks) {
       pages.add(new ArrayList<>());
@@ -67,6 +72,23 @@ final class Tiling {
       }
     }
     this.vertices = Partition.ofSizes(owned);
+  }
+
+  /** Ranges of about equal work, if a bank's is spread evenly over its rows. */
+  private static Partition byWork(Partition banks, long[] crossing, int ranks) {
+    double[] before = new double[crossing.length + 1];
+    for (int bank = 0; bank < crossing.length; bank++) {
+      before[bank + 1] = before[bank] + banks.count(bank) + (banks.count(bank) == 0 ? 0 : WORK_A_GHOST * crossing[bank]);
+    }
+    int[] starts = new int[ranks + 1];
+    for (int worker = 1, bank = 0; worker < workers(ranks) && banks.total() > 0; worker++) {
+      double due = before[crossing.length] * worker / workers(ranks);
+      while (before[bank + 1] <= due) bank++;
+      double share = (due - before[bank]) / (before[bank + 1] - before[bank]);
+      starts[ranks - workers(ranks) + worker] = banks.first(bank) + (int) (share * banks.count(bank));
+    }
+    starts[ranks] = banks.total();
+    return new Partition(starts);
   }
 
   /** How many of a team's ranks own rows. */

@@ -1,5 +1,8 @@
 package org.crosscut.lab.inprocess;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.crosscut.protocol.wire.Announcement;
+import java.util.function.Function;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -35,10 +38,13 @@ class EarlyUploadTest extends Rounds {
   private static final String LONG_UPLOAD = "crosscut.longUploadEdges";
   private static final String FIRST_LIMIT = "crosscut.firstErrorLimit";
 
+  private static final String DIVIDED = "crosscut.dividedPairs";
+
   @AfterEach
   void restoreTheLimits() {
     System.clearProperty(FIRST_LIMIT);
     System.clearProperty(LONG_UPLOAD);
+    System.clearProperty(DIVIDED);
   }
 
   /** The last first sample has a limit that no mend can meet, and so is drawn again. */
@@ -95,6 +101,29 @@ class EarlyUploadTest extends Rounds {
       }
     }
     fail("no sample was patched");
+  }
+
+  /** The hub's ranks share blocks, and each bank's pages come in two streams. */
+  @Test
+  void earlyPairsOfDividedBanksChangeNoOutcome() {
+    System.setProperty(DIVIDED, "1");
+    Dataset data = new Payments(170_000, 1_900_000, K, 1).banks(2).build();
+    List<Snapshot> snapshots = snapshots(data, true);
+    RoundSpec spec =
+        new RoundSpec(1, K, 0.35, 1, Method.MULTILEVEL, data.bankNames(), false, Weighting.AMOUNT);
+    Function<Switchboard, byte[]> outcome =
+        links -> new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, _ -> 3).hub().outcome();
+    byte[] measuredFirst = outcome.apply(new Switchboard());
+    System.setProperty(LONG_UPLOAD, "1");
+    Switchboard links = new Switchboard();
+    assertArrayEquals(measuredFirst, outcome.apply(links));
+    for (var message : links.messages()) {
+      if (message.topic().equals(Announcement.TOPIC)) {
+        assertTrue(Announcement.decode(message.body()).secondStream() > 0);
+      } else if (message.topic().equals(Upload.TOPIC)) {
+        assertEquals(UploadTerms.Pages.SPLIT_EARLY, Upload.open(message.body(), 1, message.from()).terms().pages());
+      }
+    }
   }
 
   private static RoundSpec atLevel(int level, RoundSpec spec) {
