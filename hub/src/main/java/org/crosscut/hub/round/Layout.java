@@ -114,7 +114,8 @@ final class Layout {
   Tiling tiling(int ranks) {
     long[] crossing =
         headers.stream()
-            .mapToLong(header -> header.peers().stream().mapToLong(peer -> (long) peer.ghosts() + peer.paid()).sum())
+            .mapToLong(header ->
+                header.peers().stream().mapToLong(peer -> (long) peer.ghosts() + peer.paid()).sum())
             .toArray();
     return new Tiling(rows(), crossing, secondStream, ranks);
   }

@@ -1,11 +1,11 @@
 package org.crosscut.hub.round;
 
-import java.util.function.BooleanSupplier;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Method;
@@ -48,7 +48,6 @@ final class Strips {
   /** The rows of each become whole in order. */
   private final int[] stretches;
 
-
   /** The strips that have been written, by their first row. */
   private final Map<Integer, Range> done = new HashMap<>();
 
@@ -75,7 +74,7 @@ final class Strips {
             v ->
                 Math.ceilDiv(near.beyondReach(first + v) - first, GraphWriter.STRETCH)
                     * GraphWriter.STRETCH);
-    
+
     this.waves =
         new Waves(tiling, Math.clamp(share, GraphWriter.STRETCH, MOST_ROWS), 1)
             .of(team.rank(), stretches);
@@ -94,10 +93,10 @@ final class Strips {
         survey.share(v -> wave.stream().anyMatch(strip -> v >= strip.from() && v < strip.to()));
       }
       writing.await();
- searching.await();
- } finally {
- writing.stop();
- searching.stop();
+      searching.await();
+    } finally {
+      writing.stop();
+      searching.stop();
     }
     Graph graph = writer.finish();
     return new Written(graph, survey.finish(graph.team()), tiles);
@@ -120,7 +119,6 @@ final class Strips {
         writer.publish();
         Parallel.forEach(ready.size(), i -> survey.measure(ready.get(i).from(), ready.get(i).to()));
         tell(() -> ready.forEach(strip -> done.put(strip.from(), strip)));
-        
       }
       uploaded.awaitAll();
       return true;
@@ -133,7 +131,7 @@ final class Strips {
     for (int[] searched = stretches; searchesTiles; ) {
       int[] before = searched;
       if (!await(() -> !Arrays.equals(wholeUpTo(), before))) break;
- int[] whole = wholeUpTo();
+      int[] whole = wholeUpTo();
       Parallel.forEach(whole.length - 1, i -> tiles.advance(i, whole[i], writer::rows));
       searched = whole;
     }

@@ -14,7 +14,8 @@ import org.crosscut.protocol.wire.PageBundles;
  * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
  * upload, so a rank can fetch a part the moment that it arrives.
  *
- * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of whole pages, with about its share of the entries.
+ * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of
+ * whole pages, with about its share of the entries.
  */
 final class Tiling {
   /** From this size of team on, rank 0 owns no rows: it needs its heap for the coarse graph. */
@@ -78,14 +79,18 @@ final class Tiling {
   private static Partition byWork(Partition banks, long[] crossing, int ranks) {
     double[] before = new double[crossing.length + 1];
     for (int bank = 0; bank < crossing.length; bank++) {
-      before[bank + 1] = before[bank] + banks.count(bank) + (banks.count(bank) == 0 ? 0 : WORK_A_GHOST * crossing[bank]);
+      before[bank + 1] =
+          before[bank]
+              + banks.count(bank)
+              + (banks.count(bank) == 0 ? 0 : WORK_A_GHOST * crossing[bank]);
     }
     int[] starts = new int[ranks + 1];
     for (int worker = 1, bank = 0; worker < workers(ranks) && banks.total() > 0; worker++) {
       double due = before[crossing.length] * worker / workers(ranks);
       while (before[bank + 1] <= due) bank++;
       double share = (due - before[bank]) / (before[bank + 1] - before[bank]);
-      starts[ranks - workers(ranks) + worker] = banks.first(bank) + (int) (share * banks.count(bank));
+      starts[ranks - workers(ranks) + worker] =
+          banks.first(bank) + (int) (share * banks.count(bank));
     }
     starts[ranks] = banks.total();
     return new Partition(starts);

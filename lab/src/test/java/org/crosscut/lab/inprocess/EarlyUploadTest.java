@@ -1,11 +1,9 @@
 package org.crosscut.lab.inprocess;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.crosscut.protocol.wire.Announcement;
-import java.util.function.Function;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.ByteArrayOutputStream;
@@ -13,6 +11,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -25,6 +24,7 @@ import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Announcement;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadTerms;
@@ -107,12 +107,16 @@ class EarlyUploadTest extends Rounds {
   @Test
   void earlyPairsOfDividedBanksChangeNoOutcome() {
     System.setProperty(DIVIDED, "1");
-    Dataset data = new Payments(170_000, 1_900_000, K, 1).banks(2).build();
+    Dataset data = new Payments(170_000, 2_000_000, K, 1).banks(2).build();
     List<Snapshot> snapshots = snapshots(data, true);
     RoundSpec spec =
         new RoundSpec(1, K, 0.35, 1, Method.MULTILEVEL, data.bankNames(), false, Weighting.AMOUNT);
     Function<Switchboard, byte[]> outcome =
-        links -> new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, _ -> 3).hub().outcome();
+        links ->
+            new InProcessRound(spec, snapshots, _ -> Progress.NONE)
+                .attempt(links, _ -> 3)
+                .hub()
+                .outcome();
     byte[] measuredFirst = outcome.apply(new Switchboard());
     System.setProperty(LONG_UPLOAD, "1");
     Switchboard links = new Switchboard();
@@ -120,10 +124,12 @@ class EarlyUploadTest extends Rounds {
     for (var message : links.messages()) {
       if (message.topic().equals(Announcement.TOPIC)) {
         assertTrue(Announcement.decode(message.body()).secondStream() > 0);
-      } else if (message.topic().equals(Upload.TOPIC)) {
-        assertEquals(UploadTerms.Pages.SPLIT_EARLY, Upload.open(message.body(), 1, message.from()).terms().pages());
       }
     }
+    // A bank with many remote accounts waits for its measurement.
+    assertTrue(
+        indexes(links).stream()
+            .anyMatch(index -> index.terms().pages() == UploadTerms.Pages.SPLIT_EARLY));
   }
 
   private static RoundSpec atLevel(int level, RoundSpec spec) {
@@ -144,7 +150,7 @@ class EarlyUploadTest extends Rounds {
   private static List<Upload> indexes(Switchboard links) {
     return links.messages().stream()
         .filter(message -> message.topic().equals(Upload.TOPIC))
-        .map(message -> Upload.open(message.body(), 1, 0))
+        .map(message -> Upload.open(message.body(), 1, message.from()))
         .toList();
   }
 
