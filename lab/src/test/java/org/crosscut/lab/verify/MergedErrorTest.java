@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Samples that each pass at their bank are within epsilon together. */
 class MergedErrorTest {
+  private static final String DIVIDED_PAIRS = "crosscut.dividedPairs";
   private static final double[] EPSILONS = {0.1, 0.15, 0.25, 0.5, 0.5, 0.5, 0.7, 0.9};
 
   @TempDir Path folder;
@@ -54,6 +55,22 @@ class MergedErrorTest {
     double epsilon = EPSILONS[random.nextInt(EPSILONS.length)];
     Kind kind = Kind.values()[seed % Kind.values().length];
     assertWithin(epsilon, SharedAccounts.draw(kind, 2 * random.nextInt(200, 2000), random), seed);
+  }
+
+  /** A third as many, of every kind. */
+  static IntStream dividedSeeds() {
+    return seeds().limit(seeds().count() / 3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("dividedSeeds")
+  void andSoDoBanksInTwoDistricts(int seed) throws IOException {
+    System.setProperty(DIVIDED_PAIRS, "1");
+    try {
+      soDoAnyBanksOnAnyShape(seed);
+    } finally {
+      System.clearProperty(DIVIDED_PAIRS);
+    }
   }
 
   private void assertWithin(double epsilon, SharedAccounts shape, int seed) throws IOException {
