@@ -1,6 +1,5 @@
 package org.crosscut.graph.pairs;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -141,16 +140,6 @@ public final class Tiles {
     return new Tiles(team, own, starts.add(vertices).build().toArray());
   }
 
-  /** The same tiles on another team. */
-  public Tiles on(Team other) {
-    return new Tiles(other, own, starts, district);
-  }
-
-  /** The same tiles, divided as for the constructor. */
-  public Tiles inDistricts(byte[] districtOfTile) {
-    return new Tiles(team, own, starts, districtOfTile);
-  }
-
   public Team team() {
     return team;
   }
@@ -280,26 +269,8 @@ public final class Tiles {
     return total;
   }
 
-  /**
-   * Gives every rank what the others wrote for their tiles. The array is by vertex, or by own
-   * account. Collective.
-   */
-  public void share(byte[] values) {
-    share(MemorySegment.ofArray(values), Byte.BYTES);
-  }
-
-  /** As {@link #share(byte[])}. */
+  /** Gives every rank what the others have written for their tiles. Collective. */
   public void share(int[] values) {
-    share(MemorySegment.ofArray(values), Integer.BYTES);
-  }
-
-  /** As {@link #share(byte[])}. */
-  public void share(float[] values) {
-    share(MemorySegment.ofArray(values), Float.BYTES);
-  }
-
-  /** As {@link #share(byte[])}, for any array, with so many bytes for each vertex. */
-  public void share(MemorySegment array, long bytesAVertex) {
-    forEachMine(_ -> {}, new Shared(array, bytesAVertex));
+    forEachMine(_ -> {}, Shared.of(values));
   }
 }

@@ -102,10 +102,40 @@ class PairsTest {
                   tile.addAtEnds(tile.weight, tile.weight, degree);
                 }
                 IntStream.range(tile.from(), tile.to()).forEach(v -> into[0] += degree[v]);
-              });
-      pairs.tiles().share(degree);
+              },
+              Shared.of(degree));
       degree[pairs.vertices()] = (float) sums[0];
       return degree;
+    }
+  }
+
+  @Test
+  void aDistrictShowsThePairsWithinItAndNoOther() {
+    int[] starts = {0, 30_000, 70_000, 100_000, 120_000, 130_000, 150_000, 160_000};
+    Tiles tiles = new Tiles(Team.SOLO, 120_000, starts, new byte[] {0, 0, 1, 1, 1, 0, 1});
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 200_000; i++) {
+      edges.add(random.nextInt(120_000), random.nextInt(160_000), 1 + random.nextFloat());
+    }
+    try (Pairs pairs = Graphs.pairsOf(tiles, List.of(edges))) {
+      for (int district = 0; district < 2; district++) {
+        int first = tiles.firstAccount(district);
+        int end = tiles.firstAccount(district + 1);
+        int offset = first / Tile.STRIP * Tile.STRIP;
+        int[] vertex =
+            IntStream.range(offset, tiles.vertices())
+                .filter(v ->
+                    v < end
+                        || (v >= 120_000 && tiles.districtOf(tiles.tileOf(v)) == first / 70_000))
+                .toArray();
+        List<List<Integer>> expected = read(pairs);
+        expected.removeIf(e -> e.get(0) < first || Arrays.binarySearch(vertex, e.get(0)) < 0);
+        expected.removeIf(e -> e.get(1) < first || e.get(1) >= end);
+        List<List<Integer>> found = read(pairs.within(district));
+        found.replaceAll(e -> List.of(vertex[e.get(0)], vertex[e.get(1)], e.get(2)));
+        assertTrue(found.size() > 30_000 && expected.equals(found), "district " + district);
+      }
     }
   }
 
@@ -187,14 +217,18 @@ class PairsTest {
   }
 
   private static List<List<Integer>> entries(Pairs pairs) {
-    List<List<Integer>> entries = new ArrayList<>();
     try (pairs) {
-      for (int index = 0; index < pairs.tiles().count(); index++) {
-        try (Tile tile = pairs.open(index)) {
-          while (tile.next()) {
-            for (int i = 0; i < tile.size(); i++) {
-              entries.add(List.of(tile.near[i], tile.far[i], tile.weightBits[i]));
-            }
+      return read(pairs);
+    }
+  }
+
+  private static List<List<Integer>> read(Pairs pairs) {
+    List<List<Integer>> entries = new ArrayList<>();
+    for (int index = 0; index < pairs.tiles().count(); index++) {
+      try (Tile tile = pairs.open(index)) {
+        while (tile.next()) {
+          for (int i = 0; i < tile.size(); i++) {
+            entries.add(List.of(tile.near[i], tile.far[i], tile.weightBits[i]));
           }
         }
       }

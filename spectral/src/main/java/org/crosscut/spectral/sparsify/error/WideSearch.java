@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.error;
 
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.slow.Halves;
 
@@ -65,14 +66,14 @@ final class WideSearch implements Leads {
                     for (int v = tile.from(), at = 0; at < sums.length; v++, at += SUMS) {
                       advance(v, sums, at, low, high, into);
                     }
-                  });
+                  },
+                  Shared.of(previous));
       for (int side = 0; side < Comparison.SIDES && current.length > 0; side++) {
         error[side] =
             Math.max(
                 error[side], Comparison.sign(side) * (energy[2 * side + 1] / energy[2 * side] - 1));
       }
       int[] next = previous;
-      comparison.tiles().share(next);
       previous = current;
       current = next;
     }
