@@ -62,7 +62,8 @@ final class TracedBanks implements AutoCloseable {
     String csv =
         "transaction_id,from_bank,from_account,to_bank,to_account,amount,booked_at\n"
             + String.join(",", row.id, row.from, row.to, row.amount, row.at().toString());
-    at(bank).send(Request.transfers(row.id, csv.getBytes(UTF_8))).orFail();
+    Request batch = Request.transfers(row.id, csv.getBytes(UTF_8));
+    at(bank).send(batch.withHeader("Outsiders", "true")).orFail();
   }
 
   String trace(String bank, String option, String value) {

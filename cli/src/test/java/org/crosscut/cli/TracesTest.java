@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.cli.TracedBanks.Row;
@@ -91,6 +92,21 @@ class TracesTest {
     String trace = banks.trace("north", "--account", "b-mule");
     banks.awaitAlerts("west", trace, "b-last 2 south 880");
     assertEquals(List.of(), banks.alerts("north", trace));
+  }
+
+  @Test
+  void aTraceEndsAtItsLastHopAndAtNonMembersAndSaysSo() {
+    List<String> ends = IntStream.range(0, 9).mapToObj(n -> BANKS.get(n % 3) + ",d" + n).toList();
+    for (int n = 0; n < 8; n++) {
+      banks.pay(new Row("d" + n, ends.get(n), ends.get(n + 1), "" + (9000 - 10 * n), 10 * n));
+    }
+    String trace = banks.trace("north", "--transaction", "d0");
+    banks.awaitOmitted("south", trace, "hops d7 -");
+    assertEquals(List.of("d2 2 south 8990", "d5 5 south 8960"), banks.alerts("west", trace));
+
+    banks.save("north", new Row("d9", "north,d-victim", "elsewhere,d-abroad", "800", 0));
+    banks.awaitOmitted(
+        "north", banks.trace("north", "--transaction", "d9"), "non_member d-victim -");
   }
 
   @Test

@@ -42,6 +42,15 @@ record Allowance(Voter<?, ?, ?> voter, TraceBook book, IntSupplier accounts) {
   }
 
   long bytesLeft() {
+    return wholeBytes() - book.use().bytesAt(voter.state().newestRoundOver(), book.ageMillis());
+  }
+
+  /** The last quarter is for the traces that are under way. */
+  boolean admitsAStart() {
+    return bytesLeft() > wholeBytes() / 4;
+  }
+
+  private long wholeBytes() {
     SiteState state = voter.state();
     long vertices =
         Math.max(accounts.getAsInt(), state.latest().map(c -> c.manifest().vertices()).orElse(0L));
@@ -49,7 +58,7 @@ record Allowance(Voter<?, ?, ?> voter, TraceBook book, IntSupplier accounts) {
         RoundSpec.growingBytes(vertices, RoundSpec.DEFAULT_EPSILON)
                 / voter.members().numbers().size()
             + RoundSpec.OVERHEAD_BYTES_A_BANK;
-    return share / 2 - book.use().bytesAt(state.newestRoundOver(), book.ageMillis());
+    return share / 2;
   }
 
   /** It never waits. */

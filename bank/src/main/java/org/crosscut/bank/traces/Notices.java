@@ -117,9 +117,9 @@ final class Notices {
       if (sameAmount) return has.test(SECOND, mirror.second()) ? Fit.EXACT : Fit.OTHER_CLOCK;
       return sentSum || !mirror.hasTime() ? Fit.SAME_DAY : null;
     }
-    if (!mirror.hasDay()) return Fit.UNDATED;
+    // An undated sum may be the pair's old history, which must not stand in for a late mirror.
     if (!sameAmount) return null;
-    if (sentSum && has.test(DAY, Payment.NO_DAY)) return Fit.UNDATED;
+    if (!mirror.hasDay() || (sentSum && has.test(DAY, Payment.NO_DAY))) return Fit.UNDATED;
     // A date may be local, and so a day before the time. Otherwise that is yesterday's payment.
     int leastDaysLater = sentSum == mirror.hasTime() ? -1 : 1;
     return IntStream.rangeClosed(leastDaysLater, MOST_DAYS_LATER)

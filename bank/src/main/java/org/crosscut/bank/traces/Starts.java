@@ -118,10 +118,10 @@ record Starts(
     int quota = voter.node().config().policy().traceQuota();
     // Before the search, or a caller could go on asking which ids exist.
     if (book.startsToday() >= quota) throw overQuota(quota);
-    if (allowance.bytesLeft() <= 0) {
+    if (!allowance.admitsAStart()) {
       throw new ApiError(
           429,
-          "this bank's traces have sent all the bytes that they may; that begins again after the next round, or a day");
+          "this bank's traces have sent nearly all the bytes that they may; that begins again after the next round, or a day");
     }
     String transaction = request.transactionId;
     Stop.Step first =

@@ -42,7 +42,7 @@ public final class TraceBook {
   /** Longer, so that a notice which comes again finds the alert that it has raised. */
   static final long KEPT_MILLIS = 30 * DAY_MILLIS;
 
-  /** Payments and notices, of about 400 bytes each. Beyond that the stalest traces go early. */
+  /** Payments and notices, of about 700 bytes each. Beyond that the stalest traces go early. */
   static final int MOST_SIZE = 100_000;
 
   private static final String FILE = "traces";

@@ -173,7 +173,7 @@ final class Tracer {
       if (book.isEmpty()) return;
       SiteState state = voter.state();
       long round = state.newestRoundOver();
-      long bytes = body.length + Gateway.POST_OVERHEAD_BYTES;
+      long bytes = (long) body.length + Gateway.POST_OVERHEAD_BYTES;
       long between = round < state.attempt().round() ? 0 : bytes;
       if (unbilled == null) {
         unbilledMillis = Node.monotonicMillis();

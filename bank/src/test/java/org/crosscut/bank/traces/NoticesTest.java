@@ -51,7 +51,7 @@ class NoticesTest {
             paid("500", DAY + 3, 50),
             paid("500", DAY - 1, NO_TIME),
             paid("740", DAY, NO_TIME),
-            paid("9000", NO_DAY, NO_TIME))) {
+            paid("500", NO_DAY, NO_TIME))) {
       assertEquals(Optional.of(mirror), match(SENT, mirror));
     }
     assertEquals(Optional.of(SENT), match(paid("740", DAY, NO_TIME), SENT));
@@ -62,7 +62,11 @@ class NoticesTest {
   @Test
   void thePairsOtherPaymentsSeldomStandInForALateMirror() {
     for (Payment other :
-        List.of(paid("500", DAY - 1, 3600), paid("500", DAY - 7, 5), paid("20", DAY, 3000))) {
+        List.of(
+            paid("500", DAY - 1, 3600),
+            paid("500", DAY - 7, 5),
+            paid("20", DAY, 3000),
+            paid("9000", NO_DAY, NO_TIME))) {
       long wrong =
           IntStream.range(0, 2000)
               .filter(n -> Notices.match(noticeOf("key" + n, SENT), List.of(other)).isPresent())

@@ -1,0 +1,66 @@
+# Tracing money across banks
+
+A fraud reported at 10:00 used to wait for the night's round, stopped after three hops, and warned nobody. Over half of a mule's money moves on within an hour.
+This entry is about how a trace travels and lasts. Which payments it follows is decided by `ledger.trace.Rule`.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| Through the hub, as flows go | It would learn each trace's path, and its outage would stop them all. |
+| Every voter applies the rule in the log's thread | Nothing more to log, but each look reads the disk in front of the acknowledgments, and any change of the rule would need a level. |
+| **The leader looks, and logs facts** | Chosen. The book only refuses repeats. A new leader looks at every armed account again, newest trace first, so nothing has to be handed over. |
+
+Only the last was built. A hop costs three entries: the notice came, it matched, and these payments were followed. Each entry has all that is pending.
+Applying a start takes 16 µs. A full book has 100,000 items in 68 MB; its checkpoint holds the log for 5 to 14 ms, and writes its 34 MB in 0.3 s afterwards. That is why traces are immutable.
+
+## Naming a payment
+
+Rows may have no id, and the two banks may have other clocks, other days, or only sums by day.
+
+| Option | Verdict |
+|---|---|
+| The row's id | Not always there, and it often holds a date. |
+| One long keyed hash of payer and amount | Breaks on sums by day. A bank that knows the payer can try all amounts, so it is the amount. |
+| The payer's 32-bit tag | The same in every trace, and easy to invert. |
+| **24 bits for the payer, and 8 each for day, second and amount** | Chosen. The receiver ranks that pair's few mirrors by which parts fit. |
+
+The danger is a late mirror, for which another payment of the pair stands in. So yesterday's equal payment never fits, nor an undated sum of another amount, which the first version took.
+What remains: one in 256 for each other payment of that day, and an equal amount earlier on the same day. The alert then has the right account and the wrong row.
+
+## Once, and never lost
+
+Signals would not do: a later one displaces an earlier one, and release 0.6 fails on an unknown kind. A *post* is a new packet, sent only to a leader that invites it by a byte in the body of its `State`, which 0.6 never reads.
+
+- **A restored receiver** has lost alerts that it had acknowledged. So senders keep delivered notices for 14 days, and a receipt may move backwards.
+- **A restored sender** uses sequence numbers again, for other notices. The id of the last notice fails too, if it makes the same ones in another order. So a receipt names a hash of the whole history, and an unknown one means "send all".
+  A notice's id, a trace's id and an alert's id all follow from the bank's secret and the content, so what is made again is recognized.
+- **A case system** has polled past numbers that the restored bank would give again. So numbers leap to the clock's milliseconds after an overrule, a loss or a start from a copy.
+- **Expiry** goes by the leader's stopwatch, so no wrong date erases anything.
+
+A wrong guess: that a line loses nothing, so one receipt on each new line is enough. The test of a real restore showed otherwise. The restored bank's term is low, and its peer ignores it for 30 s, while it has long had its line and spoken.
+Now both ends greet. `ExchangeTest` has that deafness among its faults, and runs no timer. Those 30 s still delay the alerts that come again after a restore.
+
+The first design had the same receipt from a bank that takes no part, to hide that. It would then be told of suspects for nothing, and no trace could say where it ended. Now the receipt says so, and notices stay at home.
+
+## Traffic
+
+A notice takes 40 to 50 bytes, and with a parcel and receipt of its own about 160. What leaves during a round is metered like all else. What leaves between rounds is logged, and the next count begins with it.
+A bank may send half its share of the bound, which is 64 KiB on the smallest graph and 2.5 GB at full size. The allowance also begins again each day, since a trace must not wait for a round that nobody asks for.
+So a small graph that is traced at its limit for days can have one round refused.
+
+## Measured
+
+Nine banks of three voters and a hub of one ran on eight cores of a machine at a load of 100 to 140, with `--wan`. The ledgers had 100,000 accounts and a million rows.
+Each chain had five payments between random banks, all saved beforehand. Three reports a second were sent, and timed from the request until a client that polled every 0.2 s had the fifth alert. Each case ran once.
+
+| Case | Traces | Median | 99th percentile | Worst |
+|---|--:|--:|--:|--:|
+| Nothing else, on cold JVMs | 60 | 0.8 s | | 2.6 s |
+| 3,000 rows a second, and rounds without a pause | 120 | 1.4 s | 2.4 s | 2.5 s |
+| The same, with two leaders killed | 240 | 1.2 s | 4.1 s | 5.2 s |
+| 16 clients starting at one bank, twice | 2,000 | 1.6 s | 2.5 s | 2.9 s |
+
+The last case started 55 and 61 a second, each with two audit lines and an entry. All 12,100 alerts came, and none twice. The limit is five one-way trips, about 0.4 s.
+
+Not shown: full-size ledgers, and the effect on acknowledgments, which the machine's noise hid.
