@@ -97,7 +97,6 @@ class EffortTest {
         edges,
         graph -> {
           int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
-          long[] sure = Marks.none(graph.owned());
           HeadStart.of(graph, k, 1).labelInPlace(graph, label, Marks.none(graph.owned()), 0);
           return label;
         });
