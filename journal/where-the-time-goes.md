@@ -114,3 +114,9 @@ Once a voter was judged slow to answer, and a spare ran beside it for 5 s.
 - It counts what a host withholds as `other programs`.
 - The spare that was dismissed left `names` as "not finished at bank4", in a published round.
 - Its limit was 43.5 to 45.5 s, since it takes the real upload at the slowest link's best rate. Twice it had no rate for some banks.
+
+## The question for the third table
+
+A bank now works on [three voters, from standing tiles](divided-bank.md), and the hub works under the uploads. None of that has run at full size, or in 16 GiB.
+So, on the same machines, graph and links: does a later round take at most 120 s, what does a round with nothing prepared take, and do acknowledgments keep 25 ms while all three voters compute?
+Only this cluster has the real sizes, memory and disks at both ends of the links.
