@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -39,7 +41,7 @@ final class Uploaded implements AutoCloseable {
 
   // By page.
   private final int[] partsRead;
-  private final byte[][] firstLayer;
+  private final Map<Integer, byte[]> firstLayer = new ConcurrentHashMap<>();
   private final int[][] runs;
   private final int[] reach;
   private final int[] partsBeforeNear;
@@ -64,7 +66,7 @@ final class Uploaded implements AutoCloseable {
     this.first = new Listed(tiling, pages, rows);
     this.added = new Listed(tiling, pages, rows);
     this.partsRead = new int[pages.size()];
-    this.firstLayer = new byte[pages.size()][];
+
     this.runs = new int[pages.size()][];
     this.partsBeforeNear = new int[pages.size()];
     this.reach = new int[pages.size()];
@@ -155,16 +157,15 @@ final class Uploaded implements AutoCloseable {
     } else if (reach[number] > 0) {
       near[number] = body;
       tell(() -> whole.set(number));
-    } else if (firstLayer[number] == null && (before > 0 || SplitPage.isFar(body))) {
+    } else if (!firstLayer.containsKey(number) && (before > 0 || SplitPage.isFar(body))) {
       takeFar(number, body, ghosts[page.bank()], scratch);
     } else if (before == 0 && EdgePage.hasOnlyPairs(body)) {
-      firstLayer[number] = body;
+      firstLayer.put(number, body);
     } else {
       IntArrayList blocks = new IntArrayList();
+      byte[] pairs = firstLayer.remove(number);
       EdgePage read =
-          layers.decode(
-              before == 0 ? List.of(body) : List.of(firstLayer[number], body), blocks::add);
-      firstLayer[number] = null;
+          layers.decode(pairs == null ? List.of(body) : List.of(pairs, body), blocks::add);
       runs[number] =
           LabelRuns.starts(blocks.toIntArray(), read.firstRow(), read.firstRow() + page.rows());
       first.put(number, read, ghosts[page.bank()], scratch);

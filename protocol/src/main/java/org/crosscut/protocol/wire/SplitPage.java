@@ -162,7 +162,7 @@ public record SplitPage(byte[] far, byte[] near) {
       long[] later = new long[runs.length - 1];
       this.high = new int[page.rows()];
       for (int block = 0; block < later.length; block++) {
-        later[block] = runs[block + 1] - runs[block] - 1;
+        later[block] = runs[block + 1] - runs[block] - 1L;
         int to = Math.min(high.length, runs[block + 1]);
         Arrays.fill(high, runs[block], to, page.firstRow() + runs[block + 1]);
       }

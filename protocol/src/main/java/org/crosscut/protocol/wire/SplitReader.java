@@ -122,7 +122,7 @@ public final class SplitReader {
     long[] cell = column.values;
     int[] sources = source;
     int[] targets = target;
-    long room = high - low;
+    long room = (long) high - low;
     double inverse = 1.0 / room;
     long before = cellsBefore;
     long end = before + (to - from) * room;
