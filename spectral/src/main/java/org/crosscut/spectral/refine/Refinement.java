@@ -111,12 +111,7 @@ public final class Refinement {
 
   /** Whether it stays for as long as it has. */
   public static boolean isSettled(double inside, double all) {
-    return slack(inside, all) >= 0;
-  }
-
-  /** The weight that a vertex may lose from its cluster, and still be settled. */
-  public static double slack(double inside, double all) {
-    return inside - Judge.SETTLED_SHARE * all;
+    return inside >= Judge.SETTLED_SHARE * all;
   }
 
   /** Only a vertex with more neighbours than this can be one of the {@link Processors}. */

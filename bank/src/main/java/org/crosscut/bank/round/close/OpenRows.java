@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenRows implements RowSource, AutoCloseable {
   private static final int BATCH_PAIRS = 1 << 15;
-  private static final int[] NO_LABELS = {};
 
   /** A pass is made for any row in a share of so many pairs, and else for a row in each so many. */
   private static final int FEW_PAIRS = 1 << 23;
@@ -64,6 +63,9 @@ final class OpenRows implements RowSource, AutoCloseable {
   /** Those of them whose rows have not been fetched. */
   private final long[] due;
 
+  /** The kinds of entries that the surveys lack. */
+  private int unweighed = Tile.ALL;
+
   // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
   final long[] open;
   final long[] busy;
@@ -81,7 +83,7 @@ final class OpenRows implements RowSource, AutoCloseable {
     try {
       pairs.pass(tile -> {
         Survey survey = Survey.of(tile);
-        if (tile.isOfGhosts()) sieves.use(sieve -> sift(sieve, tile, survey, NO_LABELS));
+        if (tile.isOfGhosts()) sieves.use(sieve -> sift(sieve, tile, survey));
         else surveys[tile.index()] = survey;
       });
     } catch (RuntimeException | Error e) {
@@ -90,13 +92,29 @@ final class OpenRows implements RowSource, AutoCloseable {
     }
   }
 
+  /** Does the part of {@link #find} that needs no ghost's label, beforehand. */
+  void weighOwn(int[] label) {
+    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, false, open, busy));
+    pairs.pass(tile -> {
+      Survey survey = surveys[tile.index()];
+      if (survey != null)
+        sieves.use(sieve -> sieve.weigh(tile, unweighed & ~Tile.GHOSTS, survey, label));
+    });
+    unweighed &= Tile.GHOSTS;
+  }
+
   /** The pass, for labels by vertex. It replaces what an earlier one has found. */
   void find(int[] label, boolean wantsFirmIfBusy) {
     Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, wantsFirmIfBusy, open, busy));
     pairs.pass(tile -> {
       Survey survey = surveys[tile.index()];
-      if (survey != null) sieves.use(sieve -> sift(sieve, tile, survey, label));
+      if (survey == null) return;
+      sieves.use(sieve -> {
+        sieve.weigh(tile, unweighed, survey, label);
+        sift(sieve, tile, survey);
+      });
     });
+    unweighed = 0;
     awake.clear();
     wake(byTile, label);
     Arrays.fill(woken, 0);
@@ -105,8 +123,8 @@ final class OpenRows implements RowSource, AutoCloseable {
     }
   }
 
-  private void sift(Sieve sieve, Tile tile, Survey survey, int[] label) {
-    sieve.sift(tile, survey, label);
+  private void sift(Sieve sieve, Tile tile, Survey survey) {
+    sieve.sift(tile, survey);
     byTile.set(tile.index(), store(sieve));
   }
 
@@ -217,8 +235,11 @@ final class OpenRows implements RowSource, AutoCloseable {
       int v = Sieve.target(loss);
       if (!isAsleep(v)) continue;
       int tile = pairs.tiles().tileOf(v);
-      float[] slack = Objects.requireNonNull(surveys[tile]).slack();
-      if ((slack[v - pairs.tiles().from(tile)] -= Float.intBitsToFloat((int) loss)) < 0) {
+      Survey survey = Objects.requireNonNull(surveys[tile]);
+      int place = v - pairs.tiles().from(tile);
+      float all = survey.weight()[place];
+      survey.outside()[place] += Float.intBitsToFloat((int) loss);
+      if (!Refinement.isSettled(all - survey.outside()[place], all)) {
         Bits.add(woken, v);
         Bits.add(due, v);
       }

@@ -42,7 +42,9 @@ final class Refining {
     try (OpenRows rows = new OpenRows(pairs)) {
       var _ = post.hearHub(Assignment.TOPIC);
       progress.stage("labels");
-      assigned = hub.receiveLabels(given, label, byVertex -> guessGhosts(pairs, byVertex));
+      assigned =
+          hub.receiveLabels(
+              given, label, byVertex -> guessGhosts(pairs, byVertex), () -> rows.weighOwn(label));
       progress.stage("refine");
       refineInPlace(rows, hub, assigned, beforeSweeps);
     }

@@ -1,7 +1,6 @@
 package org.crosscut.bank.round.close;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
@@ -22,9 +21,6 @@ final class Sieve {
   // By entry of a chunk.
   private final int[] differs = new int[Tile.CHUNK];
   private final int[] scratch = new int[Tile.CHUNK];
-
-  /** Its weight outside its cluster. */
-  private float[] outside = {};
 
   /** Where its next entry goes. */
   private int[] next = {};
@@ -55,13 +51,11 @@ final class Sieve {
     return (int) (entry >>> Integer.SIZE);
   }
 
-  /** Also fills the survey's slack. A tile of ghosts needs no labels. */
-  void sift(Tile tile, Survey survey, int[] label) {
+  /** Adds the entries of some kinds to the survey's weights outside. */
+  void weigh(Tile tile, int kinds, Survey survey, int[] label) {
     int from = tile.from();
-    int vertices = tile.to() - from;
-    begin(survey);
-    Arrays.fill(outside, 0, vertices, 0);
-    while (!tile.isOfGhosts() && tile.next()) {
+    float[] outside = survey.outside();
+    while (tile.next(kinds)) {
       Columns.lookUp(tile.size(), label, tile.far, differs);
       Columns.lookUp(tile.size(), label, tile.near, scratch);
       compareInPlace(tile.size(), scratch, differs);
@@ -69,7 +63,12 @@ final class Sieve {
       add(tile.size(), tile.near, from, tile.weight, outside);
       if (tile.isInside()) add(tile.size(), tile.far, from, tile.weight, outside);
     }
-    choose(from, survey, tile.isOfGhosts() || wantsFirmIfBusy);
+  }
+
+  /** Takes the rows that are unsettled by the survey, and those of busy vertices. */
+  void sift(Tile tile, Survey survey) {
+    begin(survey);
+    choose(tile.from(), survey, tile.isOfGhosts() || wantsFirmIfBusy);
     copyWanted(tile);
   }
 
@@ -86,7 +85,6 @@ final class Sieve {
     int vertices = survey.length().length;
     if (next.length < vertices) {
       next = new int[vertices];
-      outside = new float[vertices];
       wanted = new byte[vertices];
       accounts = new int[vertices];
       start = new int[vertices + 1];
@@ -120,10 +118,9 @@ final class Sieve {
     long word = 0;
     for (int place = 0; place < vertices; place++) {
       float all = survey.weight()[place];
-      float inside = all - outside[place];
+      float inside = all - survey.outside()[place];
       int isOpen = Refinement.isFirm(inside, all) ? 0 : 1;
       wanted[place] = (byte) (Refinement.isSettled(inside, all) ? 0 : 1);
-      survey.slack()[place] = (float) Refinement.slack(inside, all);
       if (next[place] > busyFrom && (wantsAllBusy || isOpen > 0)) {
         wanted[place] = 1;
         Bits.add(busy, from + place);

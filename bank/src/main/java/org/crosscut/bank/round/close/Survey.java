@@ -4,15 +4,15 @@ import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Tile;
 
 /**
- * What a {@link Sieve} needs of a tile's vertices that no label changes. It is made while the hub
- * solves. The arrays go by place in the tile.
+ * What a {@link Sieve} needs of a tile's vertices. It is made while the hub solves. The arrays go
+ * by place in the tile.
  *
  * @param weight of all a vertex's pairs
  * @param length their number
- * @param slack room for the sieve's {@link org.crosscut.spectral.refine.Refinement#slack}s
+ * @param outside the weight that it is known to have outside its cluster, which is none at first
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Survey(float[] weight, int[] length, float[] slack) {
+record Survey(float[] weight, int[] length, float[] outside) {
   static Survey of(Tile tile) {
     int vertices = tile.to() - tile.from();
     Survey survey = new Survey(new float[vertices], new int[vertices], new float[vertices]);

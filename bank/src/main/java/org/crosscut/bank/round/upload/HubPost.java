@@ -40,8 +40,12 @@ public record HubPost(Post post) {
     }
   }
 
-  /** Fills the arrays with the hub's labels, and swaps the ghosts' with the peers. Collective. */
-  public Labels receiveLabels(int[] byRow, int[] byVertex, Guess guess) {
+  /**
+   * Fills the arrays with the hub's labels, and swaps the ghosts' with the peers. Collective.
+   *
+   * @param meanwhile runs once the own accounts have theirs, while the ghosts' travel
+   */
+  public Labels receiveLabels(int[] byRow, int[] byVertex, Guess guess, Runnable meanwhile) {
     RowMap map = post.map();
     Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
     Labels labels = new Labels(assignment.limit(), byRow, byVertex);
@@ -49,7 +53,7 @@ public record HubPost(Post post) {
         Assignment.TOPIC,
         (page, message) -> assignment.decodePage(message, runs(page), labels.byRow, page.from()));
     map.toVertices(labels.byRow, labels.byVertex);
-    new LabelSwap(post, labels.limit, labels.byRow, labels.byVertex).run(guess);
+    new LabelSwap(post, labels.limit, labels.byRow, labels.byVertex).run(guess, meanwhile);
     return labels;
   }
 

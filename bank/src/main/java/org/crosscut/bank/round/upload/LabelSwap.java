@@ -33,7 +33,7 @@ final class LabelSwap {
   }
 
   /** Collective, as the guess may be. */
-  void run(HubPost.Guess guess) {
+  void run(HubPost.Guess guess, Runnable meanwhile) {
     List<Post.Piece> paid = post.labelledPaidPieces();
     long allPaid = post.paidPieces().stream().mapToLong(Post.Piece::size).sum();
     Predicate<Post.Piece> isSampled =
@@ -45,6 +45,7 @@ final class LabelSwap {
             isSampled.test(piece)
                 ? coder.sample(labelsOf(piece))
                 : GhostLabels.encode(limit, labelsOf(piece), 0, piece.size()));
+    meanwhile.run();
 
     List<Post.Piece> ghosts = post.labelledGhostPieces();
     Map<Post.Piece, byte[]> heard = post.await(ghosts, GhostLabels.TOPIC);

@@ -74,6 +74,31 @@ class OpenRowsTest {
         });
   }
 
+  /** Accounts 1 and 2 have 70% of their weight inside, of which 0 has a twentieth and a half. */
+  @Test
+  void aSettledRowSleepsOnIfItLosesLittleAndTheOwnPairsMayBeWeighedFirst() {
+    EdgeList edges = new EdgeList();
+    edges.add(0, 4, 500);
+    edges.add(0, 1, 5);
+    edges.add(1, 3, 65);
+    edges.add(1, 5, 30);
+    edges.add(0, 2, 35);
+    edges.add(2, 3, 35);
+    edges.add(2, 5, 30);
+    int[] label = {0, 0, 0, 0, 1, 0};
+    try (Pairs pairs = Graphs.pairsOf(Team.SOLO, 5, 6, 2, List.of(edges));
+        OpenRows rows = new OpenRows(pairs)) {
+      rows.weighOwn(label);
+      label[5] = 1;
+      rows.find(label, false);
+      assertArrayEquals(new int[] {0, 4}, awake(rows));
+      label[0] = 1;
+      rows.share(label, new int[] {0});
+      rows.beginSweep(label);
+      assertArrayEquals(new int[] {0, 2, 4}, awake(rows));
+    }
+  }
+
   private static int[] awake(OpenRows rows) {
     int[] own = lengths(rows, rows.open).keySet().stream().mapToInt(v -> v).toArray();
     return IntStream.of(Collectives.allGather(rows.team(), own)).sorted().toArray();
