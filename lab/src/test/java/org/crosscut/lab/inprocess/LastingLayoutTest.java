@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.LedgerSource;
@@ -34,6 +35,8 @@ import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.InProcessRound.Result;
 import org.crosscut.node.inprocess.Switchboard;
+import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.Watchlist;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,7 @@ import org.junit.jupiter.api.Test;
  * A layout and its tiles outlast a round. Nothing that leaves a bank may show them, or their age.
  */
 class LastingLayoutTest extends Rounds {
+  private static final String DIVIDED = "crosscut.dividedPairs";
   private static final int ACCOUNTS = 6000;
   private static final Dataset DATA = new Payments(ACCOUNTS, 20L * ACCOUNTS, K, 1).banks(3).build();
 
@@ -74,25 +78,35 @@ class LastingLayoutTest extends Rounds {
       }
     }
 
-    void prepare(String name) throws IOException {
+    Layout decoded() {
       List<String> names = layout.stream().map(ContentName::of).toList();
-      Layout made = Layout.decode(names, file -> layout.get(names.indexOf(file)));
+      return Layout.decode(names, file -> layout.get(names.indexOf(file)));
+    }
+
+    void prepare(String name) throws IOException {
       try (Pin pin = ledger.pin(0)) {
         ShardSource[] leaving = pin.leaving().stream().toArray(ShardSource[]::new);
         Standing.prepare(
-                folder.resolve(name + place), made, 0, pin.mark(), source(pin.settled()), leaving)
+                folder.resolve(name + place),
+                decoded(),
+                0,
+                pin.mark(),
+                source(pin.settled()),
+                leaving)
             .orElseThrow();
       }
     }
 
     Snapshot cut() {
-      ledger.cut(1, ++position, ledger.stamp(), 0, ledger.clocks(System.currentTimeMillis()));
-      return ledger.snapshot(1);
+      position++;
+      ledger.cut(position, position, ledger.stamp(), 0, ledger.clocks(System.currentTimeMillis()));
+      return ledger.snapshot(position);
     }
   }
 
   @AfterEach
   void closeBanks() {
+    System.clearProperty(DIVIDED);
     banks.forEach(bank -> bank.ledger.close());
   }
 
@@ -138,6 +152,35 @@ class LastingLayoutTest extends Rounds {
     Set<String> kept = edges(first);
     long again = edges(second).stream().filter(kept::contains).count();
     assertTrue(again < 0.9 * kept.size(), again + " of " + kept.size() + " edges");
+  }
+
+  /** So few payments follow the first night that the hub asks which rings they have touched. */
+  @Test
+  void twoDistrictsSendAndStoreTheSameOnOneRangeAndOnTwo() {
+    System.setProperty(DIVIDED, "1");
+    layOutAfterMostPayments();
+    banks.forEach(bank -> assertEquals(2, bank.decoded().districts()));
+    List<Snapshot> first = banks.stream().map(Bank::cut).toList();
+    pay(row -> row % 2000 == 1001, "");
+    List<Snapshot> second = banks.stream().map(Bank::cut).toList();
+
+    List<List<Object>> byRanges = new ArrayList<>();
+    for (int ranges : new int[] {1, 2}) {
+      IntUnaryOperator ranks = site -> site == HUB ? 1 : ranges;
+      Result earlier = round(first, 1, Progress.NONE).attempt(new Switchboard(), ranks);
+      Switchboard links = new Switchboard();
+      Result later = round(second, 2, Progress.NONE).after(earlier).attempt(links, ranks);
+      Map<String, ByteBuffer> sent = bodies(links, _ -> true);
+      assertTrue(sent.containsKey("0>" + HUB + " " + Watchlist.PROBE_TOPIC));
+      assertTrue(sent.containsKey("0>" + HUB + " " + EarlierLabels.TOPIC + "/0"));
+      byRanges.add(
+          List.of(
+              sent,
+              later.banks().stream()
+                  .flatMap(bank -> bank.labelTable().stream().map(ByteBuffer::wrap))
+                  .toList()));
+    }
+    assertTrue(byRanges.getFirst().equals(byRanges.getLast()));
   }
 
   /** A few accounts, and one payment in 50, come only later. */
