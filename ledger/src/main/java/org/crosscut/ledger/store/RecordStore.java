@@ -84,7 +84,7 @@ public final class RecordStore implements AutoCloseable {
 
   /** The keys from {@code from} up to {@code to} as they are now. It reads no file yet. */
   public Reading open(long from, long to) {
-    Reading reading = new Reading(readers.enter());
+    Reading reading = new Reading(from, to);
     synchronized (this) {
       shelves.forEach((shelf, files) -> reading.on(shelf).addAll(files));
     }
@@ -94,12 +94,19 @@ public final class RecordStore implements AutoCloseable {
   }
 
   /** For any one thread. No file is deleted until it is closed. */
-  public static final class Reading implements AutoCloseable {
-    private final Runnable leave;
+  public final class Reading implements AutoCloseable {
+    /** So few of a shelf's records are copied, since it may be read several times. */
+    private static final int FEW = 256;
+
+    private final Runnable leave = readers.enter();
+    private final Set<Integer> tried = new HashSet<>();
+    private final long first;
+    private final long end;
     private final Map<Integer, List<RecordFile>> files = new HashMap<>();
 
-    private Reading(Runnable leave) {
-      this.leave = leave;
+    private Reading(long first, long end) {
+      this.first = first;
+      this.end = end;
     }
 
     private List<RecordFile> on(int shelf) {
@@ -108,7 +115,17 @@ public final class RecordStore implements AutoCloseable {
 
     /** Some of the keys that it was opened for. */
     public Records read(int shelf, long from, long to) {
+      if (tried.add(shelf)) copyIfFew(shelf);
       return Records.merge(on(shelf).stream().map(file -> file.read(from, to)).toList());
+    }
+
+    private void copyIfFew(int shelf) {
+      RecordTable copy = new RecordTable();
+      for (Records all = read(shelf, first, end); all.next(); ) {
+        if (copy.size() == FEW) return;
+        copy.add(all.key, all.note, all.value);
+      }
+      files.put(shelf, List.of(RecordFile.of(copy, scratch)));
     }
 
     @Override
