@@ -134,6 +134,8 @@ final class Postings {
     }
     Day opened = new Day(day, bin, batch.guarded() && books.isBookedAhead(bin));
     opened.keepsTimes = batch.hasTimes() && state.timed.admits(bin, stamp);
+    // This day may have made an earlier one too old.
+    if (opened.keepsTimes) days.values().forEach(each -> each.keepsTimes &= state.timed.has(each.bin));
     return opened;
   }
 
@@ -227,8 +229,7 @@ final class Postings {
 
   private void addTime(Transfer row, int bin, int payer, int payee) {
     int second = batch.second(row.index);
-    // A later row of this batch may have made the day too old.
-    if (second == Facts.NO_TIME || !state.timed.has(bin)) return;
+    if (second == Facts.NO_TIME) return;
     int bank = row.bank(row.payerAt);
     boolean isLocal = row.role == Role.OWNED && bank == row.bank(row.payeeAt);
     state.timed.add(bin, second, row.role, bank, isLocal, payer, payee, row.amount, row.check);

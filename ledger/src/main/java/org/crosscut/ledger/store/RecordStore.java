@@ -52,6 +52,8 @@ public final class RecordStore implements AutoCloseable {
 
   private final Int2ObjectMap<RecordTable> tables = new Int2ObjectOpenHashMap<>();
   private int unsealed;
+  private int lastShelf = -1;
+  private RecordTable lastTable = new RecordTable();
 
   // Guarded by this, which is never held during I/O.
   private final Map<Integer, List<RecordFile>> shelves = new TreeMap<>();
@@ -63,19 +65,18 @@ public final class RecordStore implements AutoCloseable {
   }
 
   public void add(int shelf, long key, long note, long value) {
-    RecordTable table = tables.get(shelf);
-    if (table == null) {
-      table = new RecordTable();
-      tables.put(shelf, table);
+    if (shelf != lastShelf) {
+      lastTable = tables.computeIfAbsent(shelf, _ -> new RecordTable());
+      lastShelf = shelf;
     }
-    table.add(key, note, value);
+    lastTable.add(key, note, value);
     if (++unsealed >= tableRecords) {
       seal(Collections.max(tables.keySet(), Comparator.comparingInt(this::recordsOn)));
     }
   }
 
   public void forget(int shelf) {
-    if (tables.containsKey(shelf)) unsealed -= tables.remove(shelf).size();
+    if (tables.containsKey(shelf)) take(shelf);
     synchronized (this) {
       shelves.remove(shelf);
     }
@@ -89,7 +90,7 @@ public final class RecordStore implements AutoCloseable {
       shelves.forEach((shelf, files) -> reading.on(shelf).addAll(files));
     }
     tables.forEach(
-        (shelf, table) -> reading.on(shelf).add(RecordFile.of(table.copy(from, to), scratch)));
+        (shelf, table) -> reading.on(shelf).add(RecordFile.of(table.frozen(), scratch)));
     return reading;
   }
 
@@ -199,9 +200,15 @@ public final class RecordStore implements AutoCloseable {
     for (int shelf : tables.keySet().toIntArray()) seal(shelf);
   }
 
+  private RecordTable take(int shelf) {
+    lastShelf = -1;
+    lastTable = new RecordTable();
+    unsealed -= recordsOn(shelf);
+    return tables.remove(shelf);
+  }
+
   private void seal(int shelf) {
-    RecordFile file = RecordFile.of(tables.remove(shelf), scratch);
-    unsealed -= (int) file.size();
+    RecordFile file = RecordFile.of(take(shelf), scratch);
     if (unsaved.size() >= MAX_WAITING_TABLES) Tidier.attempt("save records", file::save);
     shelve(shelf, file);
     unsaved.add(file);

@@ -1,33 +1,40 @@
 package org.crosscut.ledger.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * The newest {@link Records}, unsorted, in one array for each of their keys' highest bytes. A
- * search looks through one of those, and each is later sorted by itself, in the nearest cache.
+ * The newest {@link Records}, in the order in which they came. Adding one is three stores in a row,
+ * and all other work is left to the thread that saves or searches them.
  */
 final class RecordTable {
   private static final int LONGS = 3;
-  private static final int SHIFT = Records.KEY_BITS - Byte.SIZE;
-  private static final long LOW = (1L << SHIFT) - 1;
+  private static final int FIRST_CHUNK_LONGS = 8 * LONGS;
+  private static final int MOST_CHUNK_LONGS = 2048 * LONGS;
 
-  private final long[][] parts = new long[1 << Byte.SIZE][];
-  private final int[] used = new int[parts.length];
+  /** They are sorted in parts, by their keys' highest byte, each inside the nearest cache. */
+  private static final int PARTS = 1 << Byte.SIZE;
+
+  private static final int SHIFT = Records.KEY_BITS - Byte.SIZE;
+
+  /** All but the last are full. */
+  private final List<long[]> chunks = new ArrayList<>();
+
+  private long[] last = {};
+  private int used;
   private int size;
 
-  RecordTable() {
-    Arrays.fill(parts, new long[0]);
-  }
-
   void add(long key, long note, long value) {
-    int part = (int) (key >>> SHIFT);
-    int at = used[part];
-    if (at == parts[part].length) parts[part] = Arrays.copyOf(parts[part], 2 * at + 8 * LONGS);
-    long[] into = parts[part];
-    into[at] = key & LOW;
-    into[at + 1] = note;
-    into[at + 2] = value;
-    used[part] = at + LONGS;
+    if (used == last.length) {
+      last = new long[Math.clamp(2L * used, FIRST_CHUNK_LONGS, MOST_CHUNK_LONGS)];
+      chunks.add(last);
+      used = 0;
+    }
+    last[used] = key;
+    last[used + 1] = note;
+    last[used + 2] = value;
+    used += LONGS;
     size++;
   }
 
@@ -35,26 +42,61 @@ final class RecordTable {
     return size;
   }
 
-  /** A table of the keys from {@code from} up to {@code to}, which no later record joins. */
+  /** Those so far, for another thread to read while more are added. */
+  RecordTable frozen() {
+    RecordTable frozen = new RecordTable();
+    frozen.chunks.addAll(chunks);
+    frozen.last = last;
+    frozen.used = used;
+    frozen.size = size;
+    return frozen;
+  }
+
+  private int usedIn(long[] chunk) {
+    return chunk == last ? used : chunk.length;
+  }
+
+  /** A table of the keys from {@code from} up to {@code to}. */
   RecordTable copy(long from, long to) {
     RecordTable copy = new RecordTable();
-    for (int part = (int) (from >>> SHIFT); part <= (to - 1) >>> SHIFT; part++) {
-      long[] rows = parts[part];
-      for (int at = 0; at < used[part]; at += LONGS) {
-        long key = (long) part << SHIFT | rows[at];
-        if (key >= from && key < to) copy.add(key, rows[at + 1], rows[at + 2]);
+    for (long[] chunk : chunks) {
+      for (int at = 0, end = usedIn(chunk); at < end; at += LONGS) {
+        if (Long.compareUnsigned(chunk[at] - from, to - from) < 0) {
+          copy.add(chunk[at], chunk[at + 1], chunk[at + 2]);
+        }
       }
     }
     return copy;
   }
 
-  /** Of a table that no longer changes. */
+  private long[][] parts() {
+    int[] next = new int[PARTS];
+    for (long[] chunk : chunks) {
+      for (int at = 0, end = usedIn(chunk); at < end; at += LONGS) {
+        next[(int) (chunk[at] >>> SHIFT)] += LONGS;
+      }
+    }
+    long[][] parts = new long[PARTS][];
+    Arrays.setAll(parts, part -> new long[next[part]]);
+    Arrays.fill(next, 0);
+    for (long[] chunk : chunks) {
+      for (int at = 0, end = usedIn(chunk); at < end; at += LONGS) {
+        int part = (int) (chunk[at] >>> SHIFT);
+        long[] into = parts[part];
+        into[next[part]] = chunk[at] & (1L << SHIFT) - 1;
+        into[next[part] + 1] = chunk[at + 1];
+        into[next[part] + 2] = chunk[at + 2];
+        next[part] += LONGS;
+      }
+    }
+    return parts;
+  }
+
   Records sorted() {
-    int most = Arrays.stream(used).max().orElseThrow();
+    long[][] parts = parts();
+    long[] spare = new long[Arrays.stream(parts).mapToInt(part -> part.length).max().orElseThrow()];
     return new Records() {
-      private final long[] room = new long[most];
-      private final long[] spare = new long[most];
-      private long[] rows = room;
+      private long[] rows = spare;
       private int part = -1;
       private int at;
       private int end;
@@ -62,11 +104,10 @@ final class RecordTable {
       @Override
       public boolean next() {
         while (at == end) {
-          if (part == parts.length - 1) return false;
-          end = used[++part];
+          if (part == PARTS - 1) return false;
+          end = parts[++part].length;
           at = 0;
-          System.arraycopy(parts[part], 0, room, 0, end);
-          rows = Memtable.sort(room, spare, end);
+          rows = Memtable.sort(parts[part], spare, end);
         }
         key = (long) part << SHIFT | rows[at];
         note = rows[at + 1];
