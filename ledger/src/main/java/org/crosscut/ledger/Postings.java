@@ -135,7 +135,8 @@ final class Postings {
     Day opened = new Day(day, bin, batch.guarded() && books.isBookedAhead(bin));
     opened.keepsTimes = batch.hasTimes() && state.timed.admits(bin, stamp);
     // This day may have made an earlier one too old.
-    if (opened.keepsTimes) days.values().forEach(each -> each.keepsTimes &= state.timed.has(each.bin));
+    if (opened.keepsTimes)
+      days.values().forEach(each -> each.keepsTimes &= state.timed.has(each.bin));
     return opened;
   }
 

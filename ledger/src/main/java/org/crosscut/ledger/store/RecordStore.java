@@ -89,8 +89,7 @@ public final class RecordStore implements AutoCloseable {
     synchronized (this) {
       shelves.forEach((shelf, files) -> reading.on(shelf).addAll(files));
     }
-    tables.forEach(
-        (shelf, table) -> reading.on(shelf).add(RecordFile.of(table.frozen(), scratch)));
+    tables.forEach((shelf, table) -> reading.on(shelf).add(RecordFile.of(table.frozen(), scratch)));
     return reading;
   }
 
