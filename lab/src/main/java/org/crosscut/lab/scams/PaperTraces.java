@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -108,7 +109,8 @@ public final class PaperTraces {
                   ? Scams.DAY
                   : 0);
       int account = look.account;
-      double least = reached.get(account).getFirst().amount().doubleValue() / 50;
+      double least =
+          Objects.requireNonNull(reached.get(account)).getFirst().amount().doubleValue() / 50;
       outs.get(account).stream()
           .filter(payment -> payment.latest() > now && payment.earliest() <= outcome.armedUntil())
           .filter(payment -> payment.amount().doubleValue() >= least)
