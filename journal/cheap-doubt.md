@@ -97,12 +97,47 @@ It is no faster. A pass that reads all rows and looks up labels takes about 4 ns
 
 No loop has a fifth of the profile. Decoding is a sixth to a third, and is dearest in steps that read scattered rows. At full size the five machines used 106 CPU seconds each in 48 s, so their cores were idle for 45% of it. That needs a timeline of a real cluster, and may be the larger gain.
 
+## Later figures
+
+The same sizes, lifted from 1.2 million accounts, after [the plain solve was shortened](fast-solve.md). They are single runs on one rank, and include the tiles. The last two began in a cold JVM.
+
+| | Solver, s | Times the plain graph's | With 60 s for the rest of the hub | Hub's ARI |
+|---|--:|--:|--:|--:|
+| Plain | 16 | 1 | 1 | .996 |
+| k = 2,500 | 46 | 2.8 | 1.4 | .996 |
+| k = 20,000 | 58 | 3.6 | 1.6 | .994 |
+| Families of five | 48 | 3.0 | 1.4 | .960 |
+| 85% of pairs crossing | 127 | 8 | **2.5**, and more for its denser sample | .999 |
+| 55% mixing | 923 | 57 | **13** | .821 |
+
+The 60 s are from `bench hub --accounts 30000000 --nodes 5`, which took 86 in all in a cold JVM. With the earlier 40 s, families would be at 1.6 times. **Crossing pairs and heavy mixing miss the aim.**
+Nothing was changed for families, so their fall from 102 s is mostly the machine and the graph.
+
+**At 55% mixing, regions around seeds find the banks.** With communities of 17,000, growth leaves a purity of .11, merging .03, and 32 sweeps of settling .43. That draft was then settled, recut and halved three times, and lost to the sketch's.
+Now settling gives up if 16% still move after six sweeps, and the mean cluster has 8,192 accounts or more. The regions get their full turn only if the sketch leaves a quarter of the clusters faint.
+
+| Before and after, with the same labels | CPU s |
+|---|--:|
+| 3 million accounts, k = 200 | 145 → 82 |
+| 840,000, k = 100, a new graph | 53 → 30 |
+| 45% mixing, k = 50, a new graph; and 55% at k = 20. Neither gives up. | 17 → 18; 23 → 25 |
+
+The threshold rests on few graphs: 19 to 24% moved where the sketch won, and 13% where the regions did. With communities of 3,300 the regions won at 23%, hence the size.
+
+| Tried, at 55% mixing | Result |
+|---|---|
+| Settling before the merge, and fewer sweeps after it | With communities of 3,300, a third cheaper up to the first settled draft, and as good. With 17,000 nothing. |
+| A third of the seeds, or less crowding | ARI .22, where the sketch has .81 |
+| Three sweeps of settling in place of the votes on the sketch's cells, and three after merging | 140 → 129 s and .813 → .817 at k = 600, and about the same time at k = 200. Too little, since settling fused communities at k = 20. |
+| … and ending the sketch at a cosine of .75 | 125 s and .813 |
+
 ## Left to do
 
-- **55% mixing.** With communities of 15,000 the first draft stays faint, and the sketch's draft wins, at ARI .84 for .79. Going to the sketch at once, when nearly all are loose, should halve the time.
-- **Crossing pairs** give the hub a sample about 2.5 times as dense, and an order that says nothing. On 900,000 accounts the solver took 3.6 s, about three times a plain graph's, and nothing here changes that.
+- **55% mixing cannot reach the aim this way.** A pattern needs about ln(size) / ln(2.4) steps to grow out of the noise, and the sketch takes over twenty, at 400 ns a row. That alone is four times the plain hub.
+  Of the 923 s the sketch and its votes have 385, halving 165, and the regions that gave up 135.
+- **Crossing pairs** give the hub a sample 1.8 times as dense, and an order that says nothing. Three quarters of the time are votes on the whole graph.
 - A first halving still reads all communities 40 times, and up to 200 communities it has no trial. Its trial is the largest part of what a wrong k costs.
-- At full size a tile holds at most 1.5 million rows, which is little more than one family. Close tiles have not run there.
+- At full size a tile holds under two million rows, which is little more than one family. Close tiles have not run there.
 - Tiles of close communities lose some small ones. Under 2% of them raise no doubt.
 
 ## Details that the manual leaves out
