@@ -1,0 +1,76 @@
+# The sampler on two ranges
+
+**Problem.** One voter sampled all 667 million pairs of a full-size bank, and its link carried nothing meanwhile. [The design](divided-bank.md) gives each follower a district. This entry records how that was built, and what shortened the way to the first pages.
+
+The bank of the trials is one of nine in `feed --scattered`, with communities of the full size and the answers of its real peers. It has 2.3 million accounts, and is *lifted*: there are several copies, and each pair between blocks leads to a random one.
+Ranges are threads of one process, so **no figure includes the network**. The machine's load was 30 to 140 on 32 cores, and a time is good to a fifth.
+
+## Districts
+
+A rank has a district, and every array by vertex. A tile's part of an array leaves when the tile is done. The search for slow modes runs in one process, on a view of the district that shifts chunks' bases and clips the few that cross the border.
+One rank, two, and a survivor that searches the other district late all give the same sample, bit for bit.
+
+| Two districts | More edges than one |
+|---|--:|
+| The lifted bank, 9 million accounts | 0.3% |
+| Half of all payments leave their community; 1.2 million | 4.8% |
+| `--free-choice 0.85`; 1 million | 1.9% |
+
+**Torn accounts need no second pass.** The prototype worked out degrees and local resistances again within each district, a twentieth of the sampler. The search already sums each node's degree there, with the links that stand for its ghosts.
+An account with under an eighth of its conductance in that sum is rated as a weak set of one. The factor now has a reason: a set of accounts that are not torn has about that conductance or more, and the measurement's searches find faults from 0.07 on.
+
+**The prototype measured no set that lies in both districts.** Its halves were summed apart, and each half's cut counts the heavy pairs to the other. I had taken that for a loss of precision, but it is blindness.
+A `Reunion` now joins such pieces along the pairs across the border, also through ghosts. It costs 1 to 2% of the sampler, after the first pages have left.
+
+| A cut of 1e-9 around this, in `TornSetTest` | A loss of half is measured as | Without the reunion | The sample keeps, without the torn rule and the way between the bulks |
+|---|--:|--:|--:|
+| Two halves of 20 | 0.5 | 2e-5 | All |
+| 24 whose pairs all cross | 0.5 | 1e-9 | 6% |
+| A triangle | 0.5 | 0.002 | 62% |
+| Six that share two ghosts | 0.5 | 5e-4 | 47% |
+| Two halves, one with no way out | 0.5 | 1e-5 | All |
+| A whole district | 0.5 | 2e-11 | Refused |
+
+None of 4,000 random consortia broke ε in two districts, nor did any of the 25 audits of `MergedErrorTest`.
+**Still open:** only sets that no other holds are joined. One that spans the border inside a larger weak set gets its rates, but its cut is summed in halves.
+
+## The way to the first pages
+
+CPU seconds of both ranges on 209 million pairs, three runs of each in turn. Full size is 3.2 times that.
+
+| | Districts (cff9b96f) | Now |
+|---|---|---|
+| Degrees, local and slow resistances; this code did not change | 17.3, 16.8, 18.0 | 20.4, 20.7, 17.3 |
+| Support, classes and prices | 8.0, 6.7, 8.9 | 5.1, 5.7, 5.0 |
+| The draw, until pairs can leave | 8.5, 7.7, 8.4 | 4.9, 5.8, 4.6 |
+| The rest of the draw, top-up, bridges and fit | 13.7, 12.6, 13.9 | 14.6, 15.6, 13.7 |
+| Measurement | 17.4, 15.7, 17.1 | 16.4, 18.5, 16.1 |
+| MB that a range sends before pairs can leave; in all | 168; 314 | 154; 297 |
+
+On 628 million pairs in one process, the pairs could leave after 87 CPU seconds, and the sample had passed after 177.
+
+| Change | What it gained by itself |
+|---|---|
+| Pairs between tiles are drawn first, and each row's walk then goes on inside | The first pages wait for two fifths of the draw. They would have waited for the fit too, since the hub wants far pairs first: 27 CPU seconds for 43 here. |
+| A tile whose rows are within their allowance is priced in one sweep | 7.2 → 4.2 CPU seconds for support, classes and prices. Edges and typical error were the same to 0.1%, and the worst error was 0.40 to 0.43 either way. |
+| The fit's second sweep sums only the neighbours' pulls. Ranks tell each other their largest component as bits, before they look for outliers. | 13.0 → 10.8 for the fit with its bridges, on 140 million pairs. A range had taken most accounts for outliers, as it knew only half of the largest component. |
+| The table of ends takes over the degrees' array, and the footing is cleared while the peers answer | Clearing 0.5 GB had stopped all other threads for 1.3 s, on 419 million pairs |
+| Only the tiles that a sweep or a mend has changed are sent again | By arithmetic up to 300 MB for each mend at full size |
+
+## What did not help
+
+| Idea | Result |
+|---|---|
+| The rows of a net in the order of their lengths, so that no branch is missed | No gain. Without the loop that touches the neighbours first, the filter took twice as long. |
+| Potentials that average all neighbours seen so far, in place of one parent. Any unit flow bounds the resistance. | Five steps then do about what six did: 294,000 nodes for 268,000. The averaging costs about that step. |
+| A least rate of 7 local resistances, for 7.5 | 2.7% fewer edges, with errors of 0.42 to 0.44. At 6.5 the typical row is noisy enough to start the wide search, and **the sampler takes ten times as long**. At 7.5 it is a tenth below that threshold. |
+| Sure pairs, before the rates | Not built. By arithmetic the sample would pass only 5 s before the last byte leaves, so they could gain no more than that, and they add 3.6% to the bytes. |
+| Only the ghosts near the border travel | Not built. About 100 MB a range, or half a second, and a survivor would have to work out the rest. |
+
+## What is left
+
+The test for cores is a third of the way to the first pages, and waits for memory: 42 lookups an account, at 9 ns. No other loop has more than a twentieth.
+
+**A block that is larger than a tile has few cores**, since they are looked for in one tile. One block of 770,000 accounts in two tiles made nine tenths of the contracted graph's pairs, and the resistances took 40% longer.
+
+In one JVM of six, a loop of the local resistances stayed without vector instructions, and that pass took twice as long. I did not find out why. A rehearsal on small chunks did not make it so.
