@@ -24,6 +24,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Tracer {
   private static final Logger LOG = LoggerFactory.getLogger(Tracer.class);
+
+  /** However many traces there are, they add few entries to those that batches wait behind. */
+  private static final Duration LEAST_PAUSE = Duration.ofMillis(40);
+
   private static final long ARMED_PAUSE_MILLIS = 100;
   private static final long IDLE_PAUSE_MILLIS = 500;
 
@@ -61,7 +65,7 @@ final class Tracer {
     voter.gateway().onPost(this::receive);
     voter.gateway().meter().beginWith(allowance::owedBytes);
     voter.node().troubles().watch("bug", () -> Optional.ofNullable(failure));
-    voter.node().repeat("traces", Duration.ofMillis(1), this::step);
+    voter.node().repeat("traces", LEAST_PAUSE, this::step);
   }
 
   private void receive(int site, byte[] body) {
