@@ -21,8 +21,8 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   private static final double BUILDING_AN_ID = 40;
 
   // While the sample is measured, which is the usual peak.
-  private static final double AN_OWN_ACCOUNT = 55;
-  private static final double A_GHOST = 25;
+  private static final double AN_OWN_ACCOUNT = 67;
+  private static final double A_GHOST = 29;
 
   /** Searches for weak cuts take more for each own account, up to a budget. */
   private static final double SEARCHING_AN_ACCOUNT = 45;

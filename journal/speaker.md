@@ -1,0 +1,52 @@
+# Names at the leader, and rows at coding
+
+**Problem.** A share's vertices were sorted by the round's hashes, so that a row was its vertex. No pair could be sorted before the request, and every rank hashed and aligned all names.
+[The divided bank](divided-bank.md) needs an order that lasts, and pseudonyms that do not.
+
+Figures are warm CPU seconds on a crowded machine, good to a fifth. The bank has 4.2 million accounts, 1.9 million ghosts and 63 million pairs, and the other sites' messages were replayed.
+Full size has 10.5 times its accounts and pairs, and 17 times its ids. Scaling ignores the cache, and real machines have taken about twice such figures.
+
+## What the speaker knows
+
+| Option | Sent to a range at full size | Verdict |
+|---|--:|---|
+| The design: the speaker knows the layout, tells seats, and makes every swap with the peers | 570 MB, and 116 for ghosts' labels | It must follow newcomers, and rounds that make their own layout. Each swap takes two more hops, as bare arrays. Not built. |
+| Each range hashes and aligns for itself, as ranks did | Nothing | 20 CPU s on each machine of the critical path |
+| **The speaker knows only the ledger's ids, and speaks once** (de303990) | 390 MB | Ranges swap with the peers themselves, and the close needs no speaker |
+
+The ranges tell it a bit for each id that has a pair. It tells them the ids in the order of pseudonyms, at 27 bits each, and the paid lists as gaps. Each range then deals the rows to its pieces.
+It keeps the result when the other range is lost, since no team changes it.
+
+| Stage | Where | CPU s | Scaled | Waits for |
+|---|---|--:|--:|---|
+| Hashing and sorting | Speaker | 0.7 | 12 | The peers' keys |
+| Mirrors, alignment, packing | Speaker | 0.6 | 8 | The fold, and the slowest peer |
+| Seats | Each range | 0.27 | 4 | |
+| The roster | Each range | 0.22 | 2.3 | |
+
+The whole dictionary is sorted before anyone knows which accounts have pairs, and filtered afterwards. The search for flows starts only then (337f75fd), since the ranges need their seats long before the hub needs the flows.
+The ranges first wait for the seats at the swap of supports. **None of this work can stand**: the order is that of a key which is new in every round.
+
+## What would have linked two rounds
+
+- **The coins.** They followed from the seed and the vertices, which used to change with the key. On a lasting layout two rounds drew the same sample, 31,445 edges of 31,445, which maps one night's pseudonyms to the other's.
+  They are now mixed with the round's key. `LastingLayoutTest` fails without that.
+- **Spare vertices and empty pieces** have no row and no block, so the hub does not see how full a layout is.
+- **An account that only peers pay** has a row in the last block, even if the layout has a vertex for it from an earlier day. Otherwise its row would say that it once had pairs here.
+
+The same test shows that every message is the same whether the tiles were prepared early, late or never, and on one range or two. The hub does see blocks that last, as it did with [kept blocks](kept-blocks.md).
+
+Names that only peers knew were numbered as they arrived. A speaker that is run again must put the same values on the shelf, so they are now numbered by pseudonym.
+
+## Pages
+
+A tile's vertices have one stretch of rows, in another order. So the thread that ends the last tile of a page codes it, and the barrier after every 2 million rows is gone. Only the page on the border between the districts travels.
+
+## What was not worth it
+
+- **Half of the roster at each range** would save about 0.6 s. A survivor would have to hear the names again, which adds 2 to 3 s to the worst fault. Not built.
+- **Decoding names 32 at a time** before they are hashed, so that no read waits for two fresh writes. The hashing did not change, 0.67 s against 0.71, and the table of labels gained a twentieth.
+
+## A test that rested on chance
+
+`RingAnswersTest.idsOutlastRoundsThatDoNotListThem` tied each of a ring's six members equally to three towns. With new coins three fell into one town, which then rightly counted as having absorbed the ring. Two are now tied to each town.
