@@ -70,3 +70,5 @@ Most pairs of a chunk lie inside one cluster, so adding each to its cluster was 
 | Holds, changes, fresh memory | 0.6 | Both ranges decode all labels and holds |
 
 The sums could come from the survey and the moves, with no pass. A cut would then be a difference of large sums, and the watched pairs would still need a pass. The rings' four trips between banks follow the sums, and ended 0.35 s after the hub's score on three continents.
+
+Dealing the table's names into spare memory, and not into a file, saved no CPU (2.32 s both ways), and would take that memory from the tiles. It was dropped.
