@@ -73,6 +73,7 @@ final class Preparer {
   private @Nullable Layout layout;
   private BankEvent.@Nullable LaidOut logged;
   private boolean isOutgrown;
+  private long warmedAfterRound = -1;
   private volatile int wanted;
   private volatile Map<Integer, Districts.Ready> ready = Map.of();
   private volatile String activity = "";
@@ -190,10 +191,21 @@ final class Preparer {
         ownIsDue ? !districts.hasRoomToPrepare(on, true) : !districts.leavesRoomForARound(on);
     if (isCramped && other != first && ready.containsKey(other)) {
       Standing.drop(districts.folder(), other);
-    } else if (ownIsDue || isDue(other, rows, nowMillis)) {
+      return;
+    }
+    if (ownIsDue || isDue(other, rows, nowMillis)) {
       boolean fits = districts.hasRoomToPrepare(on, ownIsDue);
       hindrance = fits ? "" : "too little disk for more";
-      if (fits) prepare(on, ownIsDue ? first : other);
+      if (fits) {
+        prepare(on, ownIsDue ? first : other);
+        return;
+      }
+    }
+    long round = voter.state().attempt().round();
+    if (warmedAfterRound != round && ready.containsKey(first)) {
+      // Reading the ledger, for a round or for the other district, has pushed it out of the cache.
+      warmedAfterRound = round;
+      Standing.warm(districts.folder(), first, () -> !isInRound());
     }
   }
 
@@ -262,6 +274,7 @@ final class Preparer {
 
   private void prepare(Layout on, int district) throws IOException {
     activity = "preparing district " + district;
+    warmedAfterRound = -1;
     Files.createDirectories(districts.folder());
     isOutgrown =
         !run(DISTRICT, Objects.requireNonNull(logged).files(), district, districts.folder());

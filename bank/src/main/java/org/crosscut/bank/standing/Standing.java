@@ -2,13 +2,17 @@ package org.crosscut.bank.standing;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.LedgerSource;
 import org.crosscut.bank.round.build.Places;
@@ -85,6 +89,22 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
   /** Reads one small file. */
   public static Optional<Prepared> describe(Path folder, int district) {
     return head(folder, district).map(Prepared::of);
+  }
+
+  /** Reads a district's files into the system's cache, for as long as that is wanted. */
+  public static void warm(Path folder, int district, BooleanSupplier isWanted) throws IOException {
+    List<Path> files;
+    try (Stream<Path> all = Files.walk(Head.folderOf(folder, district))) {
+      files = all.filter(Files::isRegularFile).toList();
+    }
+    ByteBuffer sink = ByteBuffer.allocateDirect(1 << 18);
+    for (Path file : files) {
+      try (FileChannel channel = FileChannel.open(file)) {
+        do {
+          if (!isWanted.getAsBoolean()) return;
+        } while (channel.read(sink.clear()) > 0);
+      }
+    }
   }
 
   /** Frees a district's space. */
