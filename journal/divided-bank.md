@@ -1,12 +1,12 @@
 # A bank's round on three voters, from a standing graph
 
-**This is a design, chosen from prototypes. None of it is in the product yet.**
-
-**Problem.** A full-size bank has 44 million accounts, 58 million ghosts and 667 million pairs. [One voter does all its work](where-the-time-goes.md), and its link carries nothing for 100 s.
-Teams do not help, since each rank repeats the work by account and ships whole arrays. The aim for a round is 78 s, and the most 120. A fault may cost 60.
+**Problem.** A full-size bank has 44 million accounts, 58 million ghosts and 667 million pairs. [One voter did all its work](where-the-time-goes.md), and its link carried nothing for 100 s.
+Teams did not help, since each rank repeated the work by account and shipped whole arrays. The aim for a round is 78 s, and the most 120. A fault may cost 60.
 
 **The choice.** Each follower takes half of the accounts. The leader does all that needs names, and searches for flows. Pairs stand on disk as exact sums, in a private order that lasts.
-Rates are fresh, and each half searches for slow modes alone. **That should take 100 to 120 s, if the hub and the close come down to 33. It misses the aim.** Only standing rates would come near it, and we have no sound guard that a real feed would pass.
+Rates are fresh, and each half searches for slow modes alone. **By [the budget](#the-time-budget) that takes 100 to 120 s, if the hub and the close come down to 33, which misses the aim.** Only standing rates would come near it, and we have no sound guard that a real feed would pass.
+
+This entry has the trials behind that choice, and [how the machines are seated](#the-seats). The other parts are [the standing graph](standing-graph.md), [the ledger's tail](ledger-tail.md), [names](speaker.md) and [the close](bank-close.md).
 
 ## The trials
 
@@ -90,85 +90,84 @@ Elsewhere both followers would then fold all tiles and run one search, and divid
 | A third range at the leader | 99 s | 0.8 s of 12 in the trial, and then flows and names would have to be divided too |
 | Slow modes from the last preparation | 86 s | Sound while no weight has fallen since. One reversal of an older payment in an hour ends that, so only made-up feeds would gain. A new account would also keep all its pairs, which dates it. |
 | The same, checked by a fresh search under the upload | No gain | The chain of computing is as long as the upload |
-| Send the *sure* pairs first, which are heavy by the degrees alone | 99 s, or 90 if sending is hidden | They were 21% of the bytes, for 3.6% more in all; 1% of them would not have been drawn. It needs a third layer of pages. **Build it last.** |
+| Send the *sure* pairs first, which are heavy by the degrees alone | 99 s, or 90 if sending is hidden | They were 21% of the bytes, for 3.6% more in all; 1% of them would not have been drawn. It needs a third layer of pages. Not built. |
 
-## The design
+## The seats
 
-### The layout
+A bank's team is one seat that does everything, or a *speaker* at rank 0 with one or two *ranges*. It is divided from 20 million pairs on, at level 4, where voters have machines of their own or there are workers.
+The speaker aligns names and searches for flows. The ranges fold, sample, upload and close, and speak with other sites directly through the leader's gateway.
 
-A *layout* gives each ledger id a vertex, and cuts the vertices into tiles and districts. It is private, and lasts about a day. One voter makes it in the background by today's `Payments`, `Blocks` and `Numbering`, stores it as files, and logs their names.
+### What the division gains
 
-- A *piece* is a block's part of one tile, and is what the hub is told as a block. A large block is cut by a lasting keyed hash of the id, never by its order, which would show ages.
-- Each piece, and each run of ghosts, ends in 5% of spare vertices. Vertices with no pair did not trouble the sampler in a trial with 3% of them.
-- A *newcomer* has a positive sum at the cut, and no vertex. In the order of ids, each takes the next spare vertex in the piece of its lowest neighbour, or failing that in the next piece with room.
-- A bank of under 20 million pairs has one range. Any other has two, each a district. Balance them by entries: halves of the accounts differed by a quarter in CPU.
-- It is made anew when half of the spares are used, when its blocks [no longer do](kept-blocks.md#kept-blocks), and after a sweep of the dictionary or a change of members. The last two make it void.
+Two banks have 3.5 million accounts and 52 million transfers each, a thirteenth of the full size, with booking dates. Each of the seven nodes is pinned to four cores of a quiet machine with 32, on loopback and one disk. A feed sends each bank 6,500 transfers a second.
+Both columns fold prepared districts, so this is the division's gain alone. They ran alternately, three times each, at d43e68cc and its parent, with `-Dcrosscut.dividedPairs` set for the second.
 
-A round with no valid layout, or with no spare left, makes one from its cut at each follower, as today. That adds about 50 s.
+| | One voter | Divided |
+|---|--:|--:|
+| A warm round, s | 15.4, 13.7, 14.3 | **8.9, 8.4, 8.7** |
+| The first after a start, with no feed | 17.0, 15.9, 15.9 | 12.9, 12.0, 11.7 |
+| The leader is killed during the measurement, with no feed | 13.1, 13.7, 13.6 | 12.8, 13.2, 12.8 |
+| A computing follower is killed there | 28.7, 26.7, 27.8 | 15.5, 15.0, 13.9 |
+| A bank's CPU seconds in a warm round, feed included | 44 to 57 | 60 to 68 |
+| Acknowledgments at the 99th percentile, in 10 s with rounds, ms | 20 to 29 | **28 to 41** |
 
-**What a bank sends follows from the cut, the layout, the round's key and what it hears.** It does not depend on the ranges, or on when anything was prepared. So voters need not prepare alike, and nothing that leaves knows of the tail.
-Coins must be mixed with the round's key. The numbering no longer changes them, and the same sample twice would link pseudonyms.
+Outside rounds that percentile was 16 to 26 ms, but about 200 in the feed's first 10 s, with either seating. **So acknowledgments miss their 25 ms while all three voters compute.** The speaker's loops leave one core free. Ranges take all four, since both go at the slower one's pace, and a free core would cost up to a third more time.
 
-### Standing tiles and the tail
+A range sent the other 73 to 82 MB, and waited for it 0.5 to 1.5 s. Heaps peaked at 440 to 650 MB for a range and 610 for the speaker, garbage included.
+With 100,000 accounts, where one engine does all, `run` took 19.7 to 20.4 s at 90f52ade, and 19.2 to 19.8 in release 0.6. That is 2% slower, and was not traced.
 
-These are a cache at each voter. A standing tile has the exact sum and count of each directed pair, of any sign, in the order of `Tile.order`. `Standing` in the prototype has a format and the fold; it lacks counts, and amounts that are not cents in 32 bits.
-Its header names the layout, the log position and the bins that it holds.
+### How the speaker and the ranges meet
 
-The *tail* is one file of postings: position, bin, payer, payee, amount and tally. `Books.add` feeds it, through which every payment, reversal and correction passes. It is not synced. A restart cuts it back to the checkpoint, and the log's replay fills it again.
+| Option | Verdict |
+|---|---|
+| Calls from the ranges to the speaker, as first designed | No call leads into an engine. The speaker would have to keep its arrays until the end, and a new one be given the old one's arguments. Not built. |
+| The speaker as a third rank of the ranges' team | Its messages are an ordered stream, so it would depend on which range had sent what. Not built. |
+| **A shelf of named values at the leader** | A value is written once, by anyone, and read any number of times. |
 
-A preparation pins the ledger where it stands, with no entry in the log, and reads one district as the fresh read above does. Two kinds of sums go to the tail in place of the tiles: those of bins that can leave the window within two hours, and those with an end that has no vertex.
-**So expiry subtracts nothing.** A fold adds the postings up to the cut whose bins the cut sees, weighs each direction, and joins the two.
-
-If a tile has a bin that the cut does not see, another layout or a bad checksum, or the tail has a gap, the range is read from the ledger. That costs about 15 s. Both ways must write the same chunks, since `CrossBankBound` samples by chunk.
-
-Each voter prepares hourly, and keeps the old files until the new are whole. That is about 170 CPU s, or 1.2% of a bank's cores. A district takes 3.6 GB. A follower keeps its own, and the other if the disk has room; the leader keeps what fits.
-
-### Who does what
-
-| Stage | Where | A range sends the other, MB at full size |
-|---|---|---|
-| Fold | Range | Which vertices have pairs, a bit each, and to the leader too: 6 |
-| Hashes, rows, alignment, roster | Leader | |
-| Degrees, local resistances | Range | `Degrees.parts`, 4 bytes a vertex: 212. `local`, 2 bytes: 106. `ofOwn` need not travel. |
-| Slow modes | District | `toBulk` and `neighbours`, 4 bytes an account: 89. The weak sets. |
-| Support, classes | Ranges compute, and the leader codes and swaps | Support, a byte a vertex: 53 |
-| Prices | Range | A byte an account and sweep: 44 |
-| Draw, top-up | Range | Kept edges between ranges, 8 bytes each: 105 |
-| Bridges, fit | Range | Roots: 64. Pulls, twice a byte a vertex: 106. |
-| Coding | Range, by pages | The edges of the one page that both have rows in |
-| Measurement, mends | Passes by range, probes at both | `Diagonal` 212, `Stars` 106, `Noise` 44, findings 45 |
-| Table of labels | Each follower takes half of its parts, while the hub solves | Lasting keys and earlier labels, 8 bytes a row: 176, not measured |
-| Refinement, sums | Range, as today's ranks | Ghosts' guesses, and each turn's moves |
-| Flows, rings' evidence | Leader, from its own ledger | |
-
-That is 1.2 GB until the sample has passed. The leader sends each follower every vertex's seat (410 MB), and the peers' support and classes in the order of vertices (160 MB). No pair of the share travels.
-A tile's part of an array should leave when the tile is done. The prototype waited for the whole pass, which is most of what the tunnel cost it.
+The shelf travels as messages to another site do. So the code that lets a team outlive its leader serves it unchanged: ranges give the new leader what they had put, and confirm that the new speaker puts what they had read.
+Its price is that about 400 MB at full size pass through the leader's page cache twice. In one engine the shelf passes references.
 
 ### Faults
 
-Both followers hold all arrays by vertex, so there is no replay and no log of messages. A round has three *steps*: rates, sample and close. Each ends in objects that stay in the heap.
-If a range is lost, or has kept the other waiting for as long as that had computed in this step, the survivor runs the step again with both districts. Either may finish first, since they send the same bytes.
+A round has three *steps*: rates, sample and close. A step ends when the leader has all that both ranges have sent, and each has heard so from the other. Without that, a range could finish a step whose pages died with its partner, and the hub would wait for ever.
 
-| Lost, at the worst moment | Done again | Cost by arithmetic, with 3 s to notice |
-|---|---|--:|
-| A follower, in the rates | The other district's fold and search; the rest alone | 45 s |
-| In the sample | The same, and the draw, fit and measurement alone | 56 s |
-| In the close | The other fold, and the refinement | 16 s |
-| The leader | The new one does names and flows beside its range | 30 s |
+Ranges are not replayed, because they send each tile's part as it is done, in no fixed order. The one in trouble leaves, and the other builds the whole share and repeats its present step. What was sent twice has the same bytes, and crosses no link again.
 
-Add 15 s where the survivor lacks the other district's tiles. **The second row then breaks the limit of 60.** No fault was tried.
+| Trouble | What follows |
+|---|---|
+| A range dies or fails | It leaves at once. |
+| It is silent, mostly stopped, or parted from the other, for 5 s | It leaves, unless both are in trouble. The hub's spares start after 2.5 s, but there a false alarm is free. |
+| It keeps the other idle for 40 s more than it does not | It leaves. A range that must read the ledger is expected to be 20 to 30 s late. |
+| The last range, or the speaker, is lost | Another node runs it from the start, beside a seat that it may have. |
+| The leader is lost | The ranges go on, and one of their nodes runs a new speaker. |
+| A range and the leader, in either order | A new attempt from the cut, since the new leader may lack what that range had sent. |
+
+The design had the survivor race the slow range, so that a false alarm would cost nothing. But the survivor cannot serve the other and run alone at once, without the heap and cores for both.
+
+A range's messages still pass through a file, since the engine makes them faster than a network takes them, and a voter's collector would copy what waited in its heap. The file is rewound whenever all has arrived. That change was not timed.
+
+At full size, by arithmetic, a lost follower costs 45 s in the rates, 56 in the sample and 16 in the close, and a lost leader 30. Add 15 where the survivor lacks the other district, **which breaks the limit of 60**.
+
+### Preparation
+
+A follower's engine prepares on half of its cores, and a round halts it. A process of its own could have been killed at once, but the engine's heap never shrinks, and two would not fit 16 GiB.
+The leader prepares nothing, so that it and a follower's free cores keep up the log. After an election its districts are missing for a few minutes.
+
+- Nothing begins until the ledger has grown no faster than under a feed for 5 s. A layout from the middle of a load would be outgrown at once.
+- The first follower makes the layout, and the second does if there is still none after five minutes.
+- The log names a layout *before* its files are stored. Between rounds, the store frees within a minute whatever no entry names. An entry is ignored during a round, so that every attempt has the same layout.
+- Each follower prepares its own district, then the other if the disk has room, and then reads its own back into the page cache. That last step was not timed.
+- A district is made again when its tail is 4% of the ledger, or an hour old. The rest before that is at least 15 times what the last work took.
 
 ### What this does not give
 
+- **Each new layout leaves a gap** of a few minutes with no district, in which a round reads the ledger. Keeping both layouts' districts would need twice the disk. A layout lasts a week unless it wears out.
 - **Workers gain little, and save no heap.** Six ranges were 1.3 times as fast as two. Beyond two, ranges need their own numbering of halos throughout the sampler. With eight, a range touched half of the accounts and a sixth of the ghosts, which would be 37% of the heap.
-  They also need districts that cost weak graphs less. Try a second search on the contracted districts.
-- **A weak set that lies in both districts** has its cut measured only as two halves. The merged error with districts was checked on small graphs alone, and their price where most pairs cross banks only before the mend.
-- **Acknowledgments.** All three voters compute. The leader's work is given three threads, and followers no longer read the ledger or outgrow the page cache. Whether that keeps 25 ms was not measured.
-- **The nodes' 2,800 CPU seconds** are probably no work of the round. At [4.5 and 1.7 ms a batch](small-batches.md), the live feed costs 2,600 in 606 s. They should shrink with the round.
+  They also need districts that cost weak graphs less. Try a second search on the contracted districts. Workers prepare nothing.
 
 ## The time budget
 
-Seconds at full size. Figures in italics are estimates, and the others are the trials' times 5.2.
+This was the forecast from the trials, in seconds at full size. Figures in italics are estimates, and the others are the trials' times 5.2.
 
 | Stage | CPU s alone | One voter | Two, with tunnel | Two, if sending is hidden |
 |---|--:|--:|--:|--:|
@@ -196,80 +195,3 @@ So they must begin at the request, and are nearly as long as the rest. About 45 
 A bank then costs about 600 CPU s, so nine and the hub are a little over 6,000. The first pairs leave within 15 s only with the sure pairs.
 
 What is left to gain is in the search for slow modes. A third of this bank's accounts lie outside all cores.
-
-## The build plan
-
-Paths are packages under `org.crosscut`. Each package owns its files, and first lands its interface with today's behaviour behind it. Messages between sites do not change. Only the layout's entry in the log needs level 4.
-
-**1. The tail** (`ledger`).
-
-```java
-Snapshot Ledger.pin();                  // local, erases nothing; released by its holder
-BitSet Snapshot.bins();                 // those that it sees
-BitSet Snapshot.binsLeavingWithin(Duration time);
-Shard Snapshot.shard(int shard, BitSet bins);
-long Snapshot.sweeps();
-boolean Tail.read(long after, long upTo, BitSet bins, Postings into);  // false at a gap
-```
-
-The engine reads the tail as it does `CutFiles`. Test it in the ledger's model: a pin plus the tail equals every later cut, through corrections, restarts and restores.
-
-**2. Layout and fold** (`bank.round.build`, a new `bank.standing`, `graph.pairs.TileWriter`).
-
-```java
-Layout Layout.make(ShareSource cut, @Nullable Layout last);   // and encode, decode, isValidAt
-void Standing.prepare(Layout layout, int district, Snapshot pin, Path folder);
-Share Standing.fold(Layout layout, Team ranges, Voters voters);  // else reads the ledger
-record Share(Pairs pairs, int[] pieceStarts, byte[] ghostBank, int[] vertexOfId, long[] live) {}
-```
-
-Land the fresh read by range first, which needs nothing from 1. `Residue`'s checksums, cancelled counts and strangers are made in today's read; they move to the leader's scan for flows, or to a scan of their own if flows are off.
-It deletes `KeptBlocks`, `Combining`, `BuiltShare.shardsOf` and every `Team` in `build`. Its test is the one over many nights: folded tiles equal fresh ones, bit for bit.
-
-**3. Ranges and districts** (the rest of `graph.pairs`, `spectral.sparsify`).
-
-```java
-Tiles(Team ranges, int own, int[] starts, byte[] halfOfTile);      // a rank has one half, or both
-void Pairs.pass(Consumer<Tile> body, Shared... written);           // sends each tile's part when done
-Rates Sparsifier.rates(Pairs share, Peers peers, ...);             // a step
-Sample Sparsifier.sample(Pairs share, Rates rates, ...);           // a step; searches a district that it lacks
-```
-
-Begin from `Districts`, `Tiles.share` and `PairsBuilder.route` at 79187ce3, and make a district a view of the share, not a copy. Land two ranges with one search first, which cannot weaken ε.
-The search for slow modes becomes a program for one process, which deletes `Slices` and the sharing in `Cores`, `Filter`, `Modes`, `Skeleton`, `Quotient` and `CutSums`.
-Run every test of ε with two districts forced, and plant faults in a weak set that lies in both.
-
-**4. The leader's part** (`bank.round.names`, `upload` and `close`, `bank.align`).
-
-```java
-interface Speaker {                       // at the leader; every call may be repeated
-  void live(long[] bits);                 // starts rows, alignment and roster
-  int[] seats();                          // by vertex; -1 with no pair
-  int[] paid(int peer);                   // rising vertices, as Peers has them
-  byte[][] swapSupport(byte[] byVertex);
-  byte[] swapClasses(byte[] byVertex);
-  int[] ghostLabels(int[] byVertex);
-}
-```
-
-A row is no longer a vertex: it is the rank of the round's hash among a piece's live accounts. `Pages` looks up both ends, as the prototype's `Coder` does, and takes its stretches from its own range.
-Land that first, in one process, since 2 cannot land without it. It deletes the sort by hash in `Numbering`, `RowMap.setIdsAside`, and the `speaks` of ranks that only listened.
-Test that two rounds on one layout share no order of rows, and that no message depends on when tiles were prepared.
-
-**5. Seats** (`site.team`, `site.node`, `net.mesh`, `bank.node`, `BankRound`, `Opening`, `Brief`, `node.inprocess`).
-
-A bank's job has a speaker and one or two ranges. Voters on one machine, and banks with one district, keep all in one engine. `BankRound` becomes the three steps, each in a loop that catches a change of ranges.
-This package also logs the layout, and runs preparations in the engine between rounds. It deletes banks' replay and message logs, the choice of a voter by rehearsal, and `ACCOUNTS_A_WORKER`. The hub keeps its teams.
-
-**Order.** All five begin at once.
-
-| Lands | Then a round takes, by the budget |
-|---|--:|
-| Rows at coding (4), a layout with the fresh read (2), and its entry in the log (5), all on one voter | 145 s |
-| The tail (1), the fold (2) and preparations (5) | 130 s |
-| Names and flows at the leader (4, 5) | 119 s |
-| Two ranges (3, 5) | 111 s |
-| Districts (3) | 101 s |
-| Steps that survive a lost range (5), hidden sending (3), and sure pairs (3, 4) | 90 s |
-
-Each row is worth having without the next. If time is short, roles in place of the ranges give 112 s, and need nothing of package 3.
