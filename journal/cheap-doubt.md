@@ -113,7 +113,7 @@ The same sizes, lifted from 1.2 million accounts, after [the plain solve was sho
 The 60 s are from `bench hub --accounts 30000000 --nodes 5`, which took 86 in all in a cold JVM. With the earlier 40 s, families would be at 1.6 times. **Crossing pairs and heavy mixing miss the aim.**
 Nothing was changed for families, so their fall from 102 s is mostly the machine and the graph.
 
-**At 55% mixing, regions around seeds find the banks.** With communities of 17,000, growth leaves a purity of .11, merging .03, and 32 sweeps of settling .43. That draft was then settled, recut and halved three times, and lost to the sketch's.
+**At 55% mixing, regions around seeds find the banks.** With communities of 17,000, growth leaves a purity of .14, merging .06, and 32 sweeps of settling .43. That draft was then settled, recut and halved three times, and lost to the sketch's.
 Now settling gives up if 16% still move after six sweeps, and the mean cluster has 8,192 accounts or more. The regions get their full turn only if the sketch leaves a quarter of the clusters faint.
 
 | Before and after, with the same labels | CPU s |
