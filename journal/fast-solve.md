@@ -83,6 +83,7 @@ After two sweeps of refinement the first graph, at a quarter of the size, has .9
 
 - **Reading only the rows that can have two heavy edges, and their partners.** A heavy edge mostly ends at a busy account, which always can. It took 196 ms for 198.
 - **Votes that need no degrees** were to spare two cache misses of three, and gained a sixth. The rows that vote are 7% in runs and 1.5% alone, and the lone ones cost as much as decoding all.
+- **A cheaper lone row.** It costs 1,100 ns. Reading its words singly, with no copies, took the same, and touching all rows' words ahead took 1,550. So it is not waiting for memory.
 - A first gauge let a tile with blocks of 2,000 rows fall on either side of a threshold, which doubled the time at k = 20,000. It is continuous now.
 
 ## Left to do
