@@ -24,11 +24,11 @@ A `Reunion` now joins such pieces along the pairs across the border, also throug
 
 | A cut of 1e-9 around this, in `TornSetTest` | A loss of half is measured as | Without the reunion | The sample keeps, without the torn rule and the way between the bulks |
 |---|--:|--:|--:|
-| Two halves of 20 | 0.5 | 2e-5 | All |
+| Two halves of 20 | 0.5 | 2e-5 | Enough |
 | 24 whose pairs all cross | 0.5 | 1e-9 | 6% |
 | A triangle | 0.5 | 0.002 | 62% |
 | Six that share two ghosts | 0.5 | 5e-4 | 47% |
-| Two halves, one with no way out | 0.5 | 1e-5 | All |
+| Two halves, one with no way out | 0.5 | 1e-5 | Enough |
 | A whole district | 0.5 | 2e-11 | Refused |
 
 None of 4,000 random consortia broke ε in two districts, nor did any of the 25 audits of `MergedErrorTest`.
@@ -40,7 +40,7 @@ CPU seconds of both ranges on 209 million pairs, three runs of each in turn. Ful
 
 | | Districts (cff9b96f) | Now |
 |---|---|---|
-| Degrees, local and slow resistances; this code did not change | 17.3, 16.8, 18.0 | 20.4, 20.7, 17.3 |
+| Degrees, local and slow resistances, with no block larger than a tile | 17.3, 16.8, 18.0 | 20.4, 20.7, 17.3 |
 | Support, classes and prices | 8.0, 6.7, 8.9 | 5.1, 5.7, 5.0 |
 | The draw, until pairs can leave | 8.5, 7.7, 8.4 | 4.9, 5.8, 4.6 |
 | The rest of the draw, top-up, bridges and fit | 13.7, 12.6, 13.9 | 14.6, 15.6, 13.7 |
@@ -51,10 +51,11 @@ On 628 million pairs in one process, the pairs could leave after 87 CPU seconds,
 
 | Change | What it gained by itself |
 |---|---|
-| Pairs between tiles are drawn first, and each row's walk then goes on inside | The first pages wait for two fifths of the draw. They would have waited for the fit too, since the hub wants far pairs first: 27 CPU seconds for 43 here. |
+| Pairs between tiles are drawn first, and each row's walk then goes on inside | The first pages wait for two fifths of the draw. They would have waited for the fit too, since the hub wants far pairs first: 27 CPU seconds for 41 here. |
 | A tile whose rows are within their allowance is priced in one sweep | 7.2 → 4.2 CPU seconds for support, classes and prices. Edges and typical error were the same to 0.1%, and the worst error was 0.40 to 0.43 either way. |
 | The fit's second sweep sums only the neighbours' pulls. Ranks tell each other their largest component as bits, before they look for outliers. | 13.0 → 10.8 for the fit with its bridges, on 140 million pairs. A range had taken most accounts for outliers, as it knew only half of the largest component. |
 | The table of ends takes over the degrees' array, and the footing is cleared while the peers answer | Clearing 0.5 GB had stopped all other threads for 1.3 s, on 419 million pairs |
+| Cores are searched for in all tiles of a large block together, up to 2 million accounts | With a third of the accounts in blocks of 770,000, which had made four fifths of the contracted graph: resistances 21.2 → 14.8 on 140 million pairs, and 0.1% fewer edges |
 | Only the tiles that a sweep or a mend has changed are sent again | By arithmetic up to 300 MB for each mend at full size |
 
 ## What did not help
@@ -71,6 +72,6 @@ On 628 million pairs in one process, the pairs could leave after 87 CPU seconds,
 
 The test for cores is a third of the way to the first pages, and waits for memory: 42 lookups an account, at 9 ns. No other loop has more than a twentieth.
 
-**A block that is larger than a tile has few cores**, since they are looked for in one tile. One block of 770,000 accounts in two tiles made nine tenths of the contracted graph's pairs, and the resistances took 40% longer.
+A block of well over 2 million accounts still has few cores. The search then runs [on all accounts](cores.md), as it does where most pairs cross banks.
 
 In one JVM of six, a loop of the local resistances stayed without vector instructions, and that pass took twice as long. I did not find out why. A rehearsal on small chunks did not make it so.

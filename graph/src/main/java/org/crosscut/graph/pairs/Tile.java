@@ -113,6 +113,11 @@ public final class Tile implements AutoCloseable {
     return Chunk.entries(chunks, kinds);
   }
 
+  /** About how many of them have a far end before this vertex. It reads nothing. */
+  public int entries(int kinds, int end) {
+    return Chunk.entries(chunks.stream().filter(chunk -> chunk.firstFar() < end).toList(), kinds);
+  }
+
   /** Goes back to before the first chunk. */
   public void rewind() {
     nextChunk = 0;

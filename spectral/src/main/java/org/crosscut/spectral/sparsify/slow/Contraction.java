@@ -13,7 +13,7 @@ final class Contraction {
   private final int firstNode;
   private final PairsBuilder.Writer out;
 
-  // By node of the tile: the core that it last had a pair with, and the weight not yet written.
+  // By node of its stretch: the core that it last had a pair with, and the weight not yet written.
   private final int[] lastCore;
   private final double[] waiting;
 

@@ -9,8 +9,8 @@ import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
- * Finds the {@link Cores} of one tile. Accounts are numbered by their place in it. One thread uses
- * it, for tile after tile.
+ * Finds the {@link Cores} of one {@link Stretch}. Accounts are numbered by their place in it. One
+ * thread uses it, for stretch after stretch.
  *
  * <p>A core begins as the accounts that lie at one point of the {@link Potentials}, and have much
  * of their weight in the {@link Net}. Then any account joins that has most of its weight with
@@ -67,16 +67,15 @@ final class CoreSearch {
   }
 
   /** Returns the number of cores. */
-  int search(Tile tile, Degrees degrees, long seed) {
-    int accounts = tile.to() - tile.from();
+  int search(Stretch stretch, Degrees degrees, long seed) {
+    int accounts = stretch.accounts();
     Arrays.fill(core, 0, accounts, 0);
-    int inside = tile.entries(Tile.INSIDE);
-    if (2 * inside <= LEAST_PART_IN_NET * (inside + tile.entries(Tile.ALL))) {
+    if (2 * stretch.pairs() <= LEAST_PART_IN_NET * stretch.ends()) {
       return 0;
     }
-    net.draw(tile, Hashing.mix(seed, 0));
+    net.draw(stretch, Hashing.mix(seed, 0));
     Modes modes = potentials.on(net, Hashing.mix(seed, 1));
-    free(tile.from(), degrees);
+    free(stretch.from(), degrees);
     Arrays.fill(variance, 0, accounts, MOST_VARIANCE);
     int cores = 0;
     for (int first = 0; first < accounts; first += WINDOW) {
@@ -85,7 +84,7 @@ final class CoreSearch {
       }
     }
     if (cores > 0) {
-      absorb(tile, degrees);
+      absorb(stretch, degrees);
     }
     return cores;
   }
@@ -97,7 +96,7 @@ final class CoreSearch {
 
   private void free(int from, Degrees degrees) {
     for (int v = 0; v < net.accounts(); v++) {
-      float elsewhere = degrees.leavingTile(from + v) + net.excess[v];
+      float elsewhere = Math.max(0, degrees.leavingTile(from + v) + net.excess[v]);
       int hasEnough =
           Magnitudes.oneIfBelow(elsewhere, (1 - LEAST_PART_IN_NET) * degrees.of(from + v));
       isFree[v] = (byte) (hasEnough & (FEWEST_PAIRS - 1 - net.length(v)) >>> 31);
@@ -162,17 +161,17 @@ final class CoreSearch {
     return kept;
   }
 
-  private void absorb(Tile tile, Degrees degrees) {
-    int from = tile.from();
+  private void absorb(Stretch stretch, Degrees degrees) {
+    int from = stretch.from();
     byte[] isMember = isFree;
     for (int v = 0; v < net.accounts(); v++) {
       isMember[v] = (byte) Math.min(1, core[v]);
     }
     Arrays.fill(lead, 0, net.accounts(), 0);
-    for (tile.rewind(); tile.next(Tile.INSIDE); ) {
+    stretch.read(tile -> {
       flagMixed(tile.size(), tile.near, tile.far, from, isMember, places);
       vote(Columns.listInPlace(tile.size(), places), tile.near, tile.far, from, tile.weight);
-    }
+    });
     for (int v = 0; v < net.accounts(); v++) {
       core[v] |= leader[v] & -Magnitudes.oneIfBelow(MOST * degrees.of(from + v), lead[v]);
     }

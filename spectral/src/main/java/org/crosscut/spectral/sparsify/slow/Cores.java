@@ -1,24 +1,27 @@
 package org.crosscut.spectral.sparsify.slow;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.Tile;
-import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
- * The sets of own accounts that are plainly well joined within their tile, so that no weak cut need
- * be looked for in them. The other accounts are <em>loose</em>.
+ * The sets of own accounts that are plainly well joined within their {@link Stretch}, so that no
+ * weak cut need be looked for in them. The other accounts are <em>loose</em>.
  *
- * <p>The search goes on among <em>nodes</em>. A tile has two for each core, and then one for each
- * loose account. A core's first node has its members' pairs with others. The second stands for its
- * inside, and is joined to the first by half of the members' weight. So a core is a set like any
- * other, with its cut and its volume.
+ * <p>The search goes on among <em>nodes</em>. A stretch has two for each core, and then one for
+ * each loose account. A core's first node has its members' pairs with others. The second stands for
+ * its inside, and is joined to the first by half of the members' weight. So a core is a set like
+ * any other, with its cut and its volume.
  */
 final class Cores {
   /** With less of the entries in cores, copying the rest costs more than it spares. */
@@ -29,7 +32,7 @@ final class Cores {
   private static final int ENTRIES = 1;
   private static final int FIGURES = 2;
 
-  /** {@code quantum} is that of its tile's {@link Net}. */
+  /** {@code quantum} is that of its stretch's {@link Net}. */
   record Core(int node, float volume, float entries, float quantum) {
     /** The most that any member has to the core as a whole. */
     float resistance() {
@@ -38,6 +41,9 @@ final class Cores {
   }
 
   private final List<Core> all = new ArrayList<>();
+  private final List<Stretch> stretches;
+
+  /** By stretch, and then the number of nodes. */
   private final int[] firstNode;
 
   /** By account, its node above a one for a member. */
@@ -49,38 +55,51 @@ final class Cores {
   private double allEntries;
 
   Cores(Pairs share, Degrees degrees, long seed) {
-    Tiles tiles = share.tiles();
-    this.firstNode = new int[tiles.count() + 1];
+    this.stretches = Stretch.of(share);
+    this.firstNode = new int[stretches.size() + 1];
     this.codes = new int[share.own()];
     this.within = new char[share.own()];
-    int mostAccounts = new Layers(share).largestTile();
-    Pool<CoreSearch> searches = new Pool<>(() -> new CoreSearch(mostAccounts));
-    double[][] found = new double[tiles.count()][2 * FIGURES];
-    share.pass(tile -> {
-      if (tile.isOfGhosts()) return;
-      searches.use(search -> {
-        int cores = search.search(tile, degrees, Hashing.mix(seed, tile.index()));
-        found[tile.index()] = describe(tile.from(), tile.to(), degrees, search, cores);
-        // The accounts before a district have no pair in it, whatever their degrees say.
-        found[tile.index()][ENTRIES] *= Math.min(1, tile.entries(Tile.ALL));
-      });
-    });
-    for (int tile = 0; tile < tiles.count(); tile++) {
-      list(tile, found[tile]);
+    int largestTile = new Layers(share).largestTile();
+    Pool<CoreSearch> searches = new Pool<>(() -> new CoreSearch(largestTile));
+    double[][] found = new double[stretches.size()][];
+    int[] longFirst = IntStream.range(0, found.length).toArray();
+    IntArrays.stableSort(
+        longFirst,
+        IntComparator.comparingInt(i -> -Math.max(largestTile, stretches.get(i).accounts())));
+    Parallel.forEach(
+        found.length,
+        i -> {
+          Stretch stretch = stretches.get(longFirst[i]);
+          Function<CoreSearch, double[]> body = search -> search(stretch, degrees, search, seed);
+          found[longFirst[i]] =
+              stretch.accounts() > largestTile
+                  ? body.apply(new CoreSearch(stretch.accounts()))
+                  : searches.lend(body);
+        });
+    for (int i = 0; i < found.length; i++) {
+      list(i, found[i]);
     }
     Parallel.forEach(
-        tiles.count(),
-        tile -> {
-          int offset = firstNode[tile] << 1;
-          for (int v = tiles.from(tile), to = Math.min(tiles.to(tile), codes.length); v < to; v++) {
+        found.length,
+        i -> {
+          int offset = firstNode[i] << 1;
+          for (int v = stretches.get(i).from(), to = stretches.get(i).to(); v < to; v++) {
             codes[v] += offset;
           }
         });
   }
 
+  private double[] search(Stretch stretch, Degrees degrees, CoreSearch search, long seed) {
+    int cores = search.search(stretch, degrees, Hashing.mix(seed, stretch.firstTile()));
+    double[] figures = describe(stretch.from(), stretch.to(), degrees, search, cores);
+    // The accounts before a district have no pair in it, whatever their degrees say.
+    figures[ENTRIES] *= Math.min(1, stretch.ends());
+    return figures;
+  }
+
   /**
-   * Numbers a tile's nodes from zero. Returns the figures of its loose accounts and of each core,
-   * and then its quantum and the number of its nodes.
+   * Numbers a stretch's nodes from zero. Returns the figures of its loose accounts and of each
+   * core, and then its quantum and the number of its nodes.
    */
   private double[] describe(int from, int to, Degrees degrees, CoreSearch search, int cores) {
     double[] figures = new double[FIGURES * (cores + 2)];
@@ -100,9 +119,9 @@ final class Cores {
     return figures;
   }
 
-  private void list(int tile, double[] figures) {
+  private void list(int stretch, double[] figures) {
     allEntries += figures[ENTRIES];
-    for (int at = FIGURES, node = firstNode[tile];
+    for (int at = FIGURES, node = firstNode[stretch];
         at < figures.length - 2;
         at += FIGURES, node += 2) {
       float volume = (float) Math.min(figures[at + VOLUME], Float.MAX_VALUE / 4);
@@ -111,7 +130,7 @@ final class Cores {
               node, volume, (float) figures[at + ENTRIES], (float) figures[figures.length - 2]));
       allEntries += figures[at + ENTRIES];
     }
-    firstNode[tile + 1] = firstNode[tile] + (int) figures[figures.length - 1];
+    firstNode[stretch + 1] = firstNode[stretch] + (int) figures[figures.length - 1];
   }
 
   boolean areWorthContracting() {
@@ -122,9 +141,18 @@ final class Cores {
     return all;
   }
 
-  /** By tile of the share, and then the number of nodes. */
-  int[] firstNodes() {
-    return firstNode;
+  /** Of nodes. */
+  int count() {
+    return firstNode[stretches.size()];
+  }
+
+  /** For one tile of own accounts. */
+  Contraction contraction(int tile, PairsBuilder.Writer out) {
+    int place = 0;
+    while (stretches.get(place).endTile() <= tile) {
+      place++;
+    }
+    return new Contraction(firstNode[place], firstNode[place + 1], out);
   }
 
   Nodes nodes() {

@@ -9,8 +9,9 @@ import org.crosscut.spectral.sparsify.rows.Coins;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
- * A rough sample of the pairs inside one tile, as rows in the heap. Accounts are numbered by their
- * place in the tile, and weights are in quanta. One thread uses it, for tile after tile.
+ * A rough sample of the pairs inside one {@link Stretch}, as rows in the heap. Accounts are
+ * numbered by their place there, and weights are in quanta. One thread uses it, for stretch after
+ * stretch.
  *
  * <p>A light pair is dropped or raised to the quantum, and a heavy one is cut down to a few. So no
  * cut grows in expectation, and what is well joined here is well joined in the share.
@@ -29,7 +30,10 @@ final class Net {
   private static final int FITTED_PAIRS = 128;
   private static final int FITTED_CHUNKS = 16;
 
-  /** By account, the true weight that was cut from its heavy pairs. */
+  /**
+   * By account, the true weight that was cut from its heavy pairs, less that of its pairs with the
+   * stretch's other tiles.
+   */
   final float[] excess;
 
   private final int[] start;
@@ -46,21 +50,23 @@ final class Net {
     this.excess = new float[mostAccounts];
   }
 
-  void draw(Tile tile, long seed) {
-    accounts = tile.to() - tile.from();
-    quantum = fitQuantum(tile);
+  void draw(Stretch stretch, long seed) {
+    accounts = stretch.accounts();
+    quantum = fitQuantum(stretch);
     size = 0;
     Arrays.fill(start, 0, accounts + 2, 0);
     Arrays.fill(excess, 0, accounts, 0);
-    for (tile.rewind(); tile.next(Tile.INSIDE); ) {
+    int from = stretch.from();
+    stretch.read(tile -> {
+      discount(tile.isInside() ? 0 : tile.size(), tile.near, tile.far, from, tile.weight);
       coins.toss(tile.size(), tile.near, tile.far, seed, places);
       flagKeptInPlace(tile.size(), tile.weight, 1 / quantum, places);
       tile.keepInPlace(Columns.listInPlace(tile.size(), places), places);
       if (size + tile.size() > pairs.length) {
         pairs = Arrays.copyOf(pairs, size + size / 2 + tile.size());
       }
-      add(tile.size(), tile.near, tile.far, tile.from(), tile.weight);
-    }
+      add(tile.size(), tile.near, tile.far, from, tile.weight);
+    });
     if (2 * size > entries.length) {
       entries = new int[2 * pairs.length];
     }
@@ -70,15 +76,25 @@ final class Net {
     placeInRows(size, pairs, start, entries);
   }
 
-  /** The one that keeps the wanted number of pairs, and at most half of them. */
-  private float fitQuantum(Tile tile) {
-    int inside = tile.entries(Tile.INSIDE);
-    FloatArrayList some = new FloatArrayList();
-    for (tile.rewind(); tile.next(Tile.INSIDE); tile.skip(inside / Tile.CHUNK / FITTED_CHUNKS)) {
-      for (int i = 0; i < tile.size(); i += Math.ceilDiv(tile.size(), FITTED_PAIRS)) {
-        some.add(tile.weight[i]);
-      }
+  private void discount(int count, int[] near, int[] far, int from, float[] weight) {
+    Hoist.arrays(near, far, weight, excess);
+    for (int i = 0; i < count; i++) {
+      excess[near[i] - from] -= weight[i];
+      excess[far[i] - from] -= weight[i];
     }
+  }
+
+  /** The one that keeps the wanted number of pairs, and at most half of them. */
+  private float fitQuantum(Stretch stretch) {
+    int inside = stretch.pairs();
+    FloatArrayList some = new FloatArrayList();
+    stretch.forEachTile(tile -> {
+      for (; tile.next(Tile.INSIDE); tile.skip(inside / Tile.CHUNK / FITTED_CHUNKS)) {
+        for (int i = 0; i < tile.size(); i += Math.ceilDiv(tile.size(), FITTED_PAIRS)) {
+          some.add(tile.weight[i]);
+        }
+      }
+    });
     float[] weights = some.toFloatArray();
     double wanted = weights.length * Math.min(0.5, PAIRS_AN_ACCOUNT * accounts / inside);
     int low = Note.level(Float.MIN_NORMAL);

@@ -44,8 +44,7 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
 
   private static Quotient contract(Pairs share, Cores cores, char[] local, long seed) {
     Nodes nodes = cores.nodes();
-    int[] firstNode = cores.firstNodes();
-    int count = firstNode[firstNode.length - 1];
+    int count = cores.count();
     char[] ofNodes = localOfNodes(count, nodes, cores.all(), local);
     Tiles tiles = Tiles.cut(share.team(), count, count, _ -> USUAL_ENTRIES, _ -> true);
     try (PairsBuilder builder = new PairsBuilder(tiles)) {
@@ -54,8 +53,7 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
           if (tile.isOfGhosts()) {
             Links.add(tile, nodes, seed, out);
           } else {
-            new Contraction(firstNode[tile.index()], firstNode[tile.index() + 1], out)
-                .add(tile, nodes.codes());
+            cores.contraction(tile.index(), out).add(tile, nodes.codes());
           }
         }
       });

@@ -2,10 +2,10 @@
  * Finds a share's slow modes and weak cuts, in passes over its pairs and with numbers by own
  * account only. See journal/streamed-cuts.md.
  *
- * <p>One process searches each {@code District}. In each of its tiles a {@code CoreSearch} draws a
- * {@code Net}, whose {@code Potentials} show the {@code Cores} that have no weak cut. Their {@code
- * Contraction}, with {@code Links} in place of the ghosts, leaves the {@code Quotient}, and the
- * rest of the search takes its {@code Nodes} for accounts. See journal/cores.md.
+ * <p>One process searches each {@code District}. In each of its {@code Stretch}es a {@code
+ * CoreSearch} draws a {@code Net}, whose {@code Potentials} show the {@code Cores} that have no
+ * weak cut. Their {@code Contraction}, with {@code Links} in place of the ghosts, leaves the {@code
+ * Quotient}, and the rest of the search takes its {@code Nodes} for accounts. See journal/cores.md.
  *
  * <p>A {@code Filter} on a {@code Skeleton} of that leaves the {@code Modes}. {@code Boruvka} joins
  * accounts along the {@code Candidates} into a {@code Hierarchy}, whose {@code CutSums} give the

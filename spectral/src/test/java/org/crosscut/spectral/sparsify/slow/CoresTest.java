@@ -35,7 +35,7 @@ class CoresTest {
     try (Pairs share = share(Team.SOLO, 3 * TILE, 4 * TILE)) {
       Cores cores = cores(share);
       assertEquals(3, cores.all().size());
-      assertTrue(cores.firstNodes()[3] < 0.15 * share.own(), cores.firstNodes()[3] + " nodes");
+      assertTrue(cores.count() < 0.15 * share.own(), cores.count() + " nodes");
       SlowResistances slow = estimate(share);
       Degrees degrees = Degrees.of(share);
       assertTrue(IntStream.range(0, share.own()).allMatch(v -> Float.isFinite(slow.toBulk(v))));
@@ -98,6 +98,27 @@ class CoresTest {
     try (Pairs share = share(Team.SOLO, TILE + 2, TILE + 2)) {
       assertEquals(1, cores(share).all().size());
       assertTrue(between(share, estimate(share), TILE, TILE + 1) * 2000 > 0.1);
+    }
+  }
+
+  /** Two communities lie mixed in three tiles, none of which has half of any account's pairs. */
+  @Test
+  void aBlockThatIsCutIntoTilesHasItsCoresAndItsWeakCut() {
+    int tile = 1 << 17;
+    pay(tile, i -> 3 * i, 10, 1);
+    pay(2 * tile, i -> i + i / 2 + 1, 10, 1);
+    for (int i = 0; i < 10; i++) {
+      edges.add(3 * i, 3 * i + 1 + i % 3 * 3 * 40_000, 5);
+    }
+    try (Pairs share = Graphs.pairsOf(Team.SOLO, 3 * tile, 3 * tile, tile, List.of(edges))) {
+      Cores cores = cores(share);
+      assertEquals(2, cores.all().size());
+      assertTrue(cores.count() < 0.15 * share.own(), cores.count() + " nodes");
+      SlowResistances slow = estimate(share);
+      for (int i = 0; i < 10; i++) {
+        assertTrue(
+            between(share, slow, 3 * i, 3 * i + 1 + i % 3 * 3 * 40_000) * 50 > 0.5, "pair " + i);
+      }
     }
   }
 
