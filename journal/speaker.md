@@ -21,8 +21,8 @@ It keeps the result when the other range is lost, since no team changes it.
 |---|---|--:|--:|---|
 | Hashing and sorting | Speaker | 0.7 | 12 | The peers' keys |
 | Mirrors, alignment, packing | Speaker | 0.6 | 8 | The fold, and the slowest peer |
-| Seats | Each range | 0.27 | 4 | |
-| The roster | Each range | 0.22 | 2.3 | |
+| Seats | Each range | 0.2 | 3.5 | |
+| Half of the roster | Each range | 0.18 | 2 | |
 
 The whole dictionary is sorted before anyone knows which accounts have pairs, and filtered afterwards. The search for flows starts only then (337f75fd), since the ranges need their seats long before the hub needs the flows.
 The ranges first wait for the seats at the swap of supports. **None of this work can stand**: the order is that of a key which is new in every round.
@@ -42,9 +42,13 @@ Names that only peers knew were numbered as they arrived. A speaker that is run 
 
 A tile's vertices have one stretch of rows, in another order. So the thread that ends the last tile of a page codes it, and the barrier after every 2 million rows is gone. Only the page on the border between the districts travels.
 
+## The roster
+
+At first both ranges coded all of it with the seats, so that a survivor had every page. Each now codes its half after it has sent its classes, when even the slowest bank waits for a trip. The packed pseudonyms stay, so a survivor can code the rest.
+Rows must then be looked up again, and **a range's CPU did not fall**: 0.39 s before, and 0.21 and 0.18 now. But the seats are ready in half the time.
+
 ## What was not worth it
 
-- **Half of the roster at each range** would save about 0.6 s. A survivor would have to hear the names again, which adds 2 to 3 s to the worst fault. Not built.
 - **Decoding names 32 at a time** before they are hashed, so that no read waits for two fresh writes. The hashing did not change, 0.67 s against 0.71, and the table of labels gained a twentieth.
 
 ## A test that rested on chance

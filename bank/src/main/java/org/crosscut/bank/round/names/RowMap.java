@@ -5,11 +5,13 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.round.Shelf;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
+import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class RowMap implements AutoCloseable {
   private final int[] ghostStarts;
 
   private final Int2IntMap lateRowOfId;
+  private final Map<Integer, byte[]> rosterEntries = new ConcurrentHashMap<>();
   private volatile @Nullable ForClose forClose;
 
   /** What is not in the heap at the sampler's peak. */
@@ -235,18 +238,19 @@ public final class RowMap implements AutoCloseable {
         });
     int[][] paid = new int[seating.paidSlots.length][];
     Parallel.forEach(
-        paid.length,
-        peer -> {
-          int[] slots = seating.paidSlots[peer];
-          int[] seats = new int[slots.length];
-          for (int i = 0; i < seats.length; i++) {
-            seats[i] = slots[i] < own ? seatOfVertex[slots[i]] : slots[i] - own + firstLateRow;
-          }
-          paid[peer] = seats;
-        });
+        paid.length, peer -> paid[peer] = rowsOf(paidSlots(peer), 0, paidSlots(peer).length));
     made = new ForClose(ids, paid);
     forClose = made;
     return made;
+  }
+
+  private int[] rowsOf(int[] slots, int from, int to) {
+    int[] seats = new int[to - from];
+    for (int i = 0; i < seats.length; i++) {
+      int slot = slots[from + i];
+      seats[i] = slot < own ? seatOfVertex[slot] : slot - own + firstLateRow;
+    }
+    return seats;
   }
 
   /** The size of the ledger's dictionary. */
@@ -278,9 +282,17 @@ public final class RowMap implements AutoCloseable {
     return new UploadHeader(rows, peers, errors);
   }
 
-  /** The coded pages of the roster. */
-  public List<byte[]> rosterPages() {
-    return seating.rosterPages;
+  /** Codes one of the roster's pages. */
+  public byte[] rosterPage(int page) {
+    byte[] coded = seating.roster.encode(page, seating.paidSlots, this::rowsOf);
+    rosterEntries.put(page, Upload.entry(coded));
+    return coded;
+  }
+
+  /** What an upload's index says of that page. */
+  public byte[] rosterEntry(int page) {
+    byte[] known = rosterEntries.get(page);
+    return known != null ? known : Upload.entry(rosterPage(page));
   }
 
   @Override

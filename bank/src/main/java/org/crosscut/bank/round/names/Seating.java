@@ -10,8 +10,6 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Tables;
-import org.crosscut.protocol.wire.Roster;
-import org.crosscut.protocol.wire.RosterPage;
 
 /** Gives a share's vertices their seats, as a range hears from the speaker's {@link Naming}. */
 final class Seating {
@@ -44,7 +42,7 @@ final class Seating {
   final int[][] paidSlots;
 
   final int[] blockStarts;
-  final List<byte[]> rosterPages;
+  final RosterDraft roster;
 
   Seating(Shelf shelf, Numbers numbers) {
     this.numbers = numbers;
@@ -64,16 +62,13 @@ final class Seating {
     for (int i = 0; i < late.length; i++) slot[late[i]] = numbers.own() + i;
     this.slotOfRow = new int[slot.length];
     this.pieceRows = new int[numbers.pieceStarts().length + 1];
-    int[] piece = new int[slot.length];
-    int[] row = ids;
-    deal(slot, late.length, piece, row);
+    deal(slot, late.length, ids);
     seatGhosts(slot.length);
 
     this.paidSlots = new int[cuts.size()][];
     Arrays.setAll(paidSlots, peer -> PackedLists.RISING.get(shelf, Naming.PAID + peer));
-    int[] blockOfPiece = new int[pieceRows.length - 1];
-    this.blockStarts = dropEmpty(blockOfPiece);
-    this.rosterPages = encodeRoster(piece, blockOfPiece, row);
+    this.blockStarts = dropEmpty();
+    this.roster = new RosterDraft(blockStarts, paidSlots);
     for (int[] paid : paidSlots) lookUpInPlace(slot, paid);
   }
 
@@ -124,8 +119,8 @@ final class Seating {
     return slots;
   }
 
-  /** A stable sort by piece. It fills the last two arrays, which are by pseudonym as the first. */
-  private void deal(int[] slot, int late, int[] piece, int[] row) {
+  /** A stable sort by piece. The arrays are by pseudonym, and the last is scratch space. */
+  private void deal(int[] slot, int late, int[] piece) {
     int[] starts = Arrays.copyOf(numbers.pieceStarts(), pieceRows.length);
     int pieces = starts.length - 1;
     starts[pieces] = numbers.own() + late;
@@ -149,7 +144,7 @@ final class Seating {
         grain,
         (from, to) -> {
           int[] places = next[from / grain];
-          for (int i = from; i < to; i++) slotOfRow[row[i] = places[piece[i]]++] = slot[i];
+          for (int i = from; i < to; i++) slotOfRow[places[piece[i]]++] = slot[i];
         });
     Parallel.forRange(
         pieceRows[pieces - 1],
@@ -174,26 +169,12 @@ final class Seating {
   }
 
   /** The hub is told of no piece without rows, but for the last. Returns the others' starts. */
-  private int[] dropEmpty(int[] blockOfPiece) {
+  private int[] dropEmpty() {
     IntArrayList starts = new IntArrayList();
-    for (int p = 0; p < blockOfPiece.length; p++) {
-      blockOfPiece[p] = starts.size();
-      if (pieceRows[p + 1] > pieceRows[p] || p == blockOfPiece.length - 1) starts.add(pieceRows[p]);
+    for (int p = 0; p < pieceRows.length - 1; p++) {
+      if (pieceRows[p + 1] > pieceRows[p] || p == pieceRows.length - 2) starts.add(pieceRows[p]);
     }
     starts.add(slotOfRow.length);
     return starts.toIntArray();
-  }
-
-  /** Turns the pieces into blocks. The paid lists still have pseudonyms. */
-  private List<byte[]> encodeRoster(int[] piece, int[] blockOfPiece, int[] row) {
-    lookUpInPlace(blockOfPiece, piece);
-    Roster roster = new Roster(blockStarts.length - 1, piece, paidSlots);
-    return Parallel.map(
-        RosterPage.count(row.length),
-        page -> {
-          int from = page * RosterPage.PSEUDONYMS;
-          int to = from + Math.min(row.length - from, RosterPage.PSEUDONYMS);
-          return RosterPage.encode(roster, row, row.length, from, to);
-        });
   }
 }

@@ -29,8 +29,6 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles)
           for (int i = 0; i < codes.length; i++) codes[i] = byVertex[ghosts[i]];
           return new GhostClasses(post.cut(), codes).encode();
         });
-    // The link to the hub is idle until the sample is ready.
-    Uploading.sendRoster(post, tiles);
     byte[][] byPeer = new byte[banks][];
     Arrays.setAll(byPeer, peer -> new byte[paid(peer).length]);
     post.receive(
@@ -53,6 +51,8 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles)
           for (int i = 0; i < classes.length; i++) classes[i] = byRow[rows[piece.from() + i]];
           return new GhostClasses(post.cut(), classes).encode();
         });
+    // Even the slowest bank now waits for a trip, and the link to the hub is idle.
+    Uploading.sendRoster(post, tiles);
     byte[] byVertex = new byte[post.map().vertices()];
     post.receive(
         post.ghostPieces(),

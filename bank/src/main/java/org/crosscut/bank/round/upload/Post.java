@@ -161,10 +161,12 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, Supplie
         pieces.stream()
             .filter(piece -> (piece.site + piece.number) % team.size() == team.rank())
             .toList();
-    List<byte[]> coded = Parallel.map(own.size(), i -> encode.apply(own.get(i)));
-    for (int i = 0; i < own.size(); i++) {
-      courier.send(own.get(i).site, Topics.piece(topic, own.get(i).number), coded.get(i));
-    }
+    Parallel.forEach(
+        own.size(),
+        i -> {
+          Piece piece = own.get(i);
+          courier.send(piece.site, Topics.piece(topic, piece.number), encode.apply(piece));
+        });
   }
 
   /** Waits for a message about each piece. The result is in their order. */

@@ -32,6 +32,7 @@ import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.protocol.wire.Announcement;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Patch;
+import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -78,10 +79,17 @@ final class Uploading implements Previews {
             ? EdgePage.count(post.map().rowsBefore(tiles.firstAccount(1)))
             : 0;
     post.tellHub(Announcement.TOPIC, new Announcement(post.map().header(Map.of()), second)::encode);
-    List<byte[]> pages = post.map().rosterPages();
-    for (int page = post.team().rank(); page < pages.size(); page += post.team().size()) {
-      sendPart(post, Upload.partTopic(page), page, pages.get(page));
-    }
+    int[] pages = rosterPages(post);
+    Parallel.forEach(
+        pages.length,
+        i -> sendPart(post, Upload.partTopic(pages[i]), pages[i], post.map().rosterPage(pages[i])));
+  }
+
+  /** The ranks take turns. */
+  private static int[] rosterPages(Post post) {
+    return IntStream.range(0, RosterPage.count(post.map().rows()))
+        .filter(page -> page % post.team().size() == post.team().rank())
+        .toArray();
   }
 
   @Override
@@ -204,7 +212,7 @@ final class Uploading implements Previews {
 
   /** Those of the roster, and of so many layers of pages. */
   private int parts(int layers) {
-    return post.map().rosterPages().size() + layers * EdgePage.count(post.map().rows());
+    return RosterPage.count(post.map().rows()) + layers * EdgePage.count(post.map().rows());
   }
 
   /** Sends a part for each page, which is coded from what the sources have on it. */
@@ -223,10 +231,17 @@ final class Uploading implements Previews {
   /** Returns what {@link #sent} keeps of it. */
   private byte[] send(IntFunction<String> topic, int number, byte[] body) {
     sendPart(post, topic.apply(number), number, body);
-    return new ByteWriter().writeVarInt(number).writeBytes(Upload.entry(body)).toArray();
+    return numbered(number, Upload.entry(body));
+  }
+
+  private static byte[] numbered(int number, byte[] entry) {
+    return new ByteWriter().writeVarInt(number).writeBytes(entry).toArray();
   }
 
   private void sendIndex(Map<String, Double> errors, UploadTerms terms) {
+    int[] roster = rosterPages(post);
+    sent.addAll(
+        Parallel.map(roster.length, i -> numbered(roster[i], post.map().rosterEntry(roster[i]))));
     byte[][] sentByRank = Collectives.gather(post.team(), Packed.join(sent.toArray(byte[][]::new)));
     int parts = parts(terms.pages().parts()) + terms.patches();
     post.tellHub(
@@ -242,9 +257,7 @@ final class Uploading implements Previews {
 
   /** What the index says of all parts, in their order. */
   private byte[] entries(int parts, byte[][] sentByRank) {
-    List<byte[]> roster = post.map().rosterPages();
     byte[][] entries = new byte[parts][];
-    Parallel.forEach(roster.size(), page -> entries[page] = Upload.entry(roster.get(page)));
     for (byte[] ofRank : sentByRank) {
       for (ByteReader in = new ByteReader(ofRank); in.remaining() > 0; ) {
         entries[in.readVarInt()] = in.readBytes();
