@@ -52,7 +52,7 @@ So a small graph that is traced at its limit for days can have one round refused
 ## Measured
 
 Nine banks of three voters and a hub of one ran on eight cores of a machine at a load of 100 to 140, with `--wan`. The ledgers had 100,000 accounts and a million rows.
-Each chain had five payments between random banks, all saved beforehand. Three reports a second were sent, and timed from the request until a client that polled every 0.2 s had the fifth alert. Each case ran once.
+Each chain had five payments between random banks, all saved beforehand. Three reports a second were sent, and timed from the request until a client that polled every 0.2 s had the fifth alert. Each case ran once, and the first four before the pause below.
 
 | Case | Traces | Median | 99th percentile | Worst |
 |---|--:|--:|--:|--:|
@@ -60,7 +60,13 @@ Each chain had five payments between random banks, all saved beforehand. Three r
 | 3,000 rows a second, and rounds without a pause | 120 | 1.4 s | 2.4 s | 2.5 s |
 | The same, with two leaders killed | 240 | 1.2 s | 4.1 s | 5.2 s |
 | 16 clients starting at one bank, twice | 2,000 | 1.6 s | 2.5 s | 2.9 s |
+| **With the pause**, at a load of 250 to 300: feed, rounds, and six leaders killed | 300 | 2.5 s | 9.8 s | 11.2 s |
+| The same, with only 16 clients starting at one bank | 1,000 | 2.3 s | 3.4 s | 3.7 s |
 
-The last case started 55 and 61 a second, each with two audit lines and an entry. All 12,100 alerts came, and none twice. The limit is five one-way trips, about 0.4 s.
+The 16 clients started 55, 61 and 56 a second, each with two audit lines and an entry. All 18,600 alerts came, and none twice. The limit is five one-way trips, about 0.4 s.
 
-Not shown: full-size ledgers, and the effect on acknowledgments, which the machine's noise hid.
+**What acknowledgments pay.** Two banks of three voters took 14,000 rows a second, by turns with and without 20 traces a second, three times each for 20 s.
+Once warm, the median reply went from 11–12 to 12–17 ms, and the 99th percentile from 22–51 to 28–61 ms. But a trace cost each bank's voters 80 ms of CPU, spread over many small entries.
+A pause of 40 ms between the leader's steps cut that to 25 ms, and adds about 0.1 s a hop. The machine was then too busy to compare replies again.
+
+Not shown: full-size ledgers.
