@@ -118,7 +118,7 @@ public final class HeadStart {
     copies = new Pool<>(TileGraph::new);
     List<Searched> passed = withoutFusedFamilies(graph, all);
     // A tile that has fused all its communities passes too. Only most tiles together are evidence.
-    long inPassed = passed.stream().mapToLong(tile -> tile.cut.rows()).sum();
+    long inPassed = passed.stream().mapToLong(tile -> tile.found.inhabited()).sum();
     if (2 * Collectives.sum(graph.team(), inPassed) < graph.partition().total()) {
       return 0;
     }
@@ -137,8 +137,8 @@ public final class HeadStart {
     double lead =
         tiles.stream()
             .filter(tile -> !tile.found.isClear())
-            .mapToDouble(
-                tile -> tile.found.count() - FEWEST_CLOSE * tile.cut.rows() / tile.cut.cluster())
+            .mapToDouble(tile ->
+                tile.found.count() - FEWEST_CLOSE * tile.found.inhabited() / tile.cut.cluster())
             .sum();
     return Collectives.sum(graph.team(), lead) >= 0
         ? tiles

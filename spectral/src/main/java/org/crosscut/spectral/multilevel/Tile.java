@@ -64,12 +64,13 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
    * What a tile shows.
    *
    * @param community by row, or a negative label; empty if the tile counts for nothing
+   * @param inhabited as in {@link TileGraph}
    * @param sure marks each 64 rows whose communities need no votes on the whole graph
    * @param isClear whether nearly all votes stay in their community
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Found(short[] community, int count, long[] sure, boolean isClear) {
-    static final Found NOTHING = new Found(new short[0], 0, new long[0], true);
+  record Found(short[] community, int count, int inhabited, long[] sure, boolean isClear) {
+    static final Found NOTHING = new Found(new short[0], 0, 0, new long[0], true);
   }
 
   /** Fills a thread's copy with a tile's rows, and searches them. */
@@ -79,7 +80,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
     }
     int offered = copy.fill(money, cut, tuning.processorInMeanDegrees());
     int atHome = copy.sizes(0)[TileGraph.OFFSET + Regions.FREE];
-    double cluster = cut.cluster() * offered / cut.rows();
+    double cluster = cut.cluster() * offered / Math.max(1, copy.inhabited);
     return atHome <= LEAST_SHARE_AT_HOME * offered || cluster < FEWEST_IN_CLUSTER / 2.0
         ? Found.NOTHING
         : new Tile(copy, cluster, cut.block(), tuning).search(atHome, seed);
@@ -142,7 +143,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
     long[] sure =
         Marks.where(
             Math.ceilDiv(graph.rows, Long.SIZE), word -> graph.nearShare(word) > SURE_SHARE);
-    return new Found(Arrays.copyOf(graph.label, graph.rows), count, sure, isClear);
+    return new Found(Arrays.copyOf(graph.label, graph.rows), count, graph.inhabited, sure, isClear);
   }
 
   /** Votes for a region beyond the usual size count less. Returns the number that are left. */

@@ -32,6 +32,8 @@ final class TileGraph {
   private static final int USUAL_VOTE = 64;
   private static final int GAUGED_PLACES = 16;
 
+  private static final double FEWEST_AT_HOME = 0.25;
+
   /** One row in so many shows what the regions keep. */
   private static final int MEASURED_ROW = 16;
 
@@ -50,6 +52,10 @@ final class TileGraph {
   private static final int FULL_APPEAL = 1 << 10;
 
   int rows;
+
+  /** All rows but each 64 of which hardly any is at home, as at the end of a bank. */
+  int inhabited;
+
   int[] start = new int[1];
   int[] entry = new int[0];
 
@@ -82,15 +88,16 @@ final class TileGraph {
   }
 
   /**
-   * Copies a tile's rows, and returns how many take part: all but leaves, and those that may be
-   * processors. Those that have {@link Tile#QUORUM} of their votes here are <em>at home</em>, and
-   * become free.
+   * Copies a tile's rows, and returns how many take part: all {@linkplain #inhabited} ones but
+   * leaves, and those that may be processors. Those that have {@link Tile#QUORUM} of their votes
+   * here are <em>at home</em>, and become free.
    */
   int fill(Rows reader, Tiles.Cut cut, double processorInMeanDegrees) {
     int from = cut.from();
     int length = cut.rows();
     rows = length;
     heldOutCount = 0;
+    inhabited = length;
     start = IntArrays.ensureCapacity(start, length + 1, 0);
     label = ShortArrays.ensureCapacity(label, length, 0);
     allOfWord = Marks.none(length);
@@ -111,7 +118,9 @@ final class TileGraph {
       sift(reader.target(), reader.size(), from, v);
       entries += reader.size();
       double longest = Math.max(most, processorInMeanDegrees * entries / (v + count));
-      offered += finishRows(reader.start(), v, count, (int) Math.max(2, longest));
+      for (int i = 0; i < count; i += Long.SIZE) {
+        offered += finishWord(reader.start(), i, v + i, (int) Math.max(2, longest));
+      }
     }
     return offered;
   }
@@ -234,10 +243,12 @@ final class TileGraph {
     }
   }
 
-  /** Returns how many of the chunk's rows take part. */
-  private int finishRows(int[] begin, int firstRow, int count, int longest) {
+  /** For 64 rows, from a place in the chunk on. Returns how many take part. */
+  private int finishWord(int[] begin, int place, int firstRow, int longest) {
+    int end = Math.min(rows, firstRow + Long.SIZE);
     int offered = 0;
-    for (int i = 0, v = firstRow; i < count; i++, v++) {
+    int atHome = 0;
+    for (int i = place, v = firstRow; v < end; i++, v++) {
       long sums = sumsBefore[begin[i + 1]] - sumsBefore[begin[i]];
       long near = sums >>> Integer.SIZE;
       long all = Integer.toUnsignedLong((int) sums);
@@ -248,11 +259,17 @@ final class TileGraph {
       label[v] = Regions.OUT;
       if (isFree && near > Tile.QUORUM * all) {
         label[v] = Regions.FREE;
+        atHome++;
         allOfWord[v >>> 6] += all;
         nearOfWord[v >>> 6] += near;
       }
     }
-    return offered;
+    if (atHome >= FEWEST_AT_HOME * offered) {
+      return offered;
+    }
+    Arrays.fill(label, firstRow, end, (short) Regions.OUT);
+    inhabited -= end - firstRow;
+    return 0;
   }
 
   /** Of the votes of those at home among 64 rows, the share that stays in the tile. */

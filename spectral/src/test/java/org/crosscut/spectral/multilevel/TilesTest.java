@@ -112,6 +112,16 @@ class TilesTest {
     return label;
   }
 
+  /** As at a bank's end, most of the last tile's rows belong to communities elsewhere. */
+  @Test
+  void communitiesBesideRowsThatLiveAwayAreFound() {
+    Planted graph = planted(0.05);
+    int[] away = graph.addAccounts(28_000, 6);
+    int[] label = found(1, COMMUNITIES, graph.vertices(), graph.edges());
+    long placed = Arrays.stream(label, away[0] - 3 * SIZE, away[0]).filter(l -> l >= 0).count();
+    assertTrue(placed > 2.7 * SIZE, placed + " of the last three communities are placed");
+  }
+
   @Test
   void anOrderThatSaysNothingFindsNothing() {
     assertNoneFound(2, renumbered(planted(0.05), v -> v % SIZE * COMMUNITIES + v / SIZE));
