@@ -33,7 +33,8 @@ Tiles are cut one after the other, so a cut never waits for a later row, and the
 The tests of a tile are unchanged. Whether most tiles passed is still asked of all ranks, and sums, eigenvectors, k-means, the search and its verdict all see the patched graph.
 
 **A bank's last tile could lose all its communities.** A tile was dropped if under 60% of its rows were at home, and a bank's rows that live away stand at its end. In `bench hub` with communities of 200,000,
-three such tiles of 57 left over 1% of the graph to grow from seeds, in fourteen more turns. Small communities had hidden that. Now each 64 rows of which under a quarter are at home count neither way.
+three such tiles of 57 left over 1% of the graph to grow from seeds, in fourteen more turns. Small communities had hidden that. Now each 64 rows of which under a quarter are at home count neither way (63e96ee2).
+With `--accounts 120000000 --k 600 --nodes 2`, where every bank lost its last tile, regions and purifying fell from 75 CPU seconds to 15, and the whole solve after the last page took 29.
 
 Since tiles now compete with the rows for the hub's cores, their CPU still counts. With communities of 220,000, as at full size:
 
