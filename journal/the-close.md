@@ -91,13 +91,10 @@ The aims are estimates. The hub's three steps are 700 CPU seconds, or 35 s on al
 
 1. **Give the flows and the table other cores.** This is the largest step, and part of [the divided bank](divided-bank.md). The search shares nothing with the round but the cut, so an idle follower could begin it at the request.
    The sieve and the sums go tile by tile. Only the moves and the woken accounts are shared, once a turn and once a sweep.
-2. **Send the far edges first, and write rows as the near ones arrive.** A row is whole once every bank's far edges and its own block's pages are there. Near pairs are about half of the bytes, or 13 s of the link, and all their weights would follow the fit.
-   It was [priced](upload-under-the-sampler.md#what-leaves-when) at 3 s, but rows, degrees and the search of tiles could all go block by block under it: about 450 CPU seconds, of which the link hides at most 260.
-   `Tiles.labelInPlace` reads only a tile's own rows, and its result is only a hint, so a patch does not spoil it. The votes that follow, the coarse graph and the eigenvectors must see the patched graph.
-   The link must not idle while the sample is fitted, so the far pairs would leave then, without their weights. Ranks should also be cut by entries, and not by rows, if that is what parts them.
-3. **Send the fresh labels unmatched.** The final ids follow anyway. Whether to try last night's partition can be read from the table of overlaps, which saves two passes and an array of 0.9 GB a rank.
+2. **Send the far edges first, and write rows as the near ones arrive.** [Done](hub-under-uploads.md), with a format in columns. The merge's CPU fell by only a quarter, so the hub may still lag behind full links.
+3. **Send the fresh labels unmatched.** [Done](hub-under-uploads.md#labels). Each bundle leaves once it is coded. The holds and totals take the hub a pass more, about 80 CPU seconds by scaling, while the banks swap labels and begin their sieve.
+   The seven trips remain. That of the ids is hidden by the banks' sums, so six are waited for.
 4. **Find the payers of watched ghosts early**, from the ghosts' tiles, when the watchlist comes. Their search of the ledger and three trips then leave the tail. That is about 2 s.
-5. **A format in columns**, if the hub falls behind the link. A gap's context now waits for the gap before it. With one context for a whole run, counts, gaps and weights could each be decoded in flat, interleaved loops.
-   I guess at half of the coding's CPU, for 1% more bytes.
+5. **Holds from the paid entries alone**, which are an eighth, with totals that the solver has kept. That would end their pass sooner, if the banks wait for it.
 
 Aggregates that the banks supply were not tried.
