@@ -93,7 +93,7 @@ class SurvivalTest {
     cluster.link().cut("bank0");
     long round = scene.client().startRound(RoundRequest.of(Scene.K));
     try {
-      assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf("bank1").stage().equals("names")));
+      assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf("bank1").stage().equals("align")));
       cluster.pause(before.getFirst());
     } finally {
       cluster.link().heal("bank0");
