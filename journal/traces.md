@@ -26,7 +26,17 @@ Rows may have no id, and the two banks may have other clocks, other days, or onl
 | **24 bits for the payer, and 8 each for day, second and amount** | Chosen. The receiver ranks that pair's few mirrors by which parts fit. |
 
 The danger is a late mirror, for which another payment of the pair stands in. So yesterday's equal payment never fits, nor an undated sum of another amount, which the first version took.
-What remains: one in 256 for each other payment of that day, and an equal amount earlier on the same day. The alert then has the right account and the wrong row.
+A notice also counts the pair's equal payments earlier that day, which would pass for the same row on another clock. What remains is about one in 100 for each other payment of that day. The alert then has the right account and the wrong row.
+
+**Wrong guess: that a payment keeps its key.** Trying real processes as a bank's feed would showed otherwise:
+
+| What happened | Was | Now |
+|---|---|---|
+| A followed row is corrected, or its time expires | A second alert | `Rereading` finds each logged payment in its present form. |
+| The money is returned | The next rent was followed. | What is not found is `reversed`, and is no money. |
+| The payer's bank has sums, the payee's has times | The day's last row stood for the sum. It was 3 of 5,003, and the trace ended. | The alert is for the day's sum. |
+| The other way round | A second part waited for ever. | A sum takes any number of notices. |
+| Corrected before its mirror, or two clocks around midnight | No alert | The same second fits with any amount, and so do the last five minutes of the day before. |
 
 ## Once, and never lost
 
@@ -46,8 +56,9 @@ The first design had the same receipt from a bank that takes no part, to hide th
 ## Traffic
 
 A notice takes 40 to 50 bytes, and with a parcel and receipt of its own about 160. What leaves during a round is metered like all else. What leaves between rounds is logged, and the next count begins with it.
-A bank may send half its share of the bound, which is 64 KiB on the smallest graph and 2.5 GB at full size. The allowance also begins again each day, since a trace must not wait for a round that nobody asks for.
-So a small graph that is traced at its limit for days can have one round refused.
+A bank may send half its share of the bound, which is 64 KiB on the smallest graph and 2.5 GB at full size. At first the allowance also began again each day, so that no trace waited for a round. But three small banks at their limit filled half the bound with some 950 traces, so a second such day would have had the round refused. Now only a round renews it.
+
+A full book first dropped its stalest traces at any age, so busy peers could flush alerts within a day. Now it keeps them for the week in which they are armed, and takes nothing new meanwhile. Only growth to 150,000 items overrides that.
 
 ## Measured
 

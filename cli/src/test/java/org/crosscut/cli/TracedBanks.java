@@ -58,12 +58,20 @@ final class TracedBanks implements AutoCloseable {
     for (Row row : rows) row.banks().forEach(bank -> save(bank, row));
   }
 
+  void correct(Row row) {
+    row.banks().forEach(bank -> at(bank).send(batchOf(row).withHeader("Correct", "true")).orFail());
+  }
+
   void save(String bank, Row row) {
+    at(bank).send(batchOf(row)).orFail();
+  }
+
+  private static Request batchOf(Row row) {
     String csv =
         "transaction_id,from_bank,from_account,to_bank,to_account,amount,booked_at\n"
             + String.join(",", row.id, row.from, row.to, row.amount, row.at().toString());
-    Request batch = Request.transfers(row.id, csv.getBytes(UTF_8));
-    at(bank).send(batch.withHeader("Outsiders", "true")).orFail();
+    return Request.transfers(row.id + "/" + row.amount, csv.getBytes(UTF_8))
+        .withHeader("Outsiders", "true");
   }
 
   String trace(String bank, String option, String value) {

@@ -95,6 +95,25 @@ class TracesTest {
   }
 
   @Test
+  void aCorrectionRaisesNoSecondAlertAndReturnedMoneyIsFollowedNoFurther() {
+    banks.pay(
+        new Row("e1", "north,e-victim", "south,e-first", "5000", 0),
+        new Row("e2", "south,e-first", "west,e-second", "2500", 10));
+    String trace = banks.trace("north", "--transaction", "e1");
+    banks.awaitAlerts("west", trace, "e-second 2 south 2500");
+
+    banks.correct(new Row("e2", "south,e-first", "west,e-second", "2550", 10));
+    banks.pay(new Row("e3", "south,e-first", "west,e-third", "2400", 15));
+    banks.awaitAlerts("west", trace, "e-second 2 south 2500", "e-third 2 south 2400");
+
+    banks.pay(
+        new Row("e3", "south,e-first", "west,e-third", "-2400", 20),
+        new Row("e4", "west,e-third", "west,e-landlord", "2350", 30));
+    banks.awaitOmitted("west", trace, "reversed e-third -");
+    assertEquals(2, banks.alerts("west", trace).size());
+  }
+
+  @Test
   void aTraceEndsAtItsLastHopAndAtNonMembersAndSaysSo() {
     List<String> ends = IntStream.range(0, 9).mapToObj(n -> BANKS.get(n % 3) + ",d" + n).toList();
     for (int n = 0; n < 8; n++) {

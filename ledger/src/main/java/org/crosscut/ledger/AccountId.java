@@ -15,6 +15,12 @@ final class AccountId {
   int from;
   int to;
 
+  static AccountId of(byte[] spelled) {
+    AccountId id = new AccountId();
+    id.set(spelled, 0, spelled.length);
+    return id;
+  }
+
   static @Nullable String problem(int lengthBytes) {
     if (lengthBytes > Intake.MAX_ACCOUNT_BYTES) {
       return "is longer than " + Intake.MAX_ACCOUNT_BYTES + " bytes";

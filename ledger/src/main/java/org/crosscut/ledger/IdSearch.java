@@ -11,10 +11,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.rows.Profile.Scope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for the rows that are saved under an id, by each name that it could have. Most banks' ids
- * are unique, so only if it has no such name are those by source and by day tried.
+ * are unique, so the others are tried only if it has no such name, or an account is given.
  */
 final class IdSearch {
   /** Ids by day are looked for in the newest so many. */
@@ -39,19 +40,26 @@ final class IdSearch {
     numbering = state.books.accounts().numbering();
   }
 
-  List<Saved> find() {
-    List<Saved> plain = find(List.of(name(Set.of(), "", 0)));
-    if (!plain.isEmpty()) return plain;
+  List<Saved> find(byte @Nullable [] payer) {
+    List<Saved> plain = find(List.of(name(Set.of(), "", 0, new AccountId())));
+    if (!plain.isEmpty() && payer == null) return plain;
     Set<String> sources = new TreeSet<>(ledger.profiles().keySet());
     sources.add(Terms.DEFAULT_SOURCE);
     ledger.between(_ -> state.ways.all()).forEach(use -> sources.add(use.source()));
     List<Transfer> names = new ArrayList<>();
-    sources.forEach(source -> names.add(name(EnumSet.of(Scope.SOURCE), source, 0)));
-    for (int day : ledger.between(_ -> state.names.newestDays(DAYS))) {
-      names.add(name(EnumSet.of(Scope.DAY), "", day));
-      sources.forEach(source -> names.add(name(EnumSet.of(Scope.DAY, Scope.SOURCE), source, day)));
-    }
+    addNames(names, sources, new AccountId());
+    if (payer != null) addNames(names, sources, AccountId.of(payer));
     return find(names);
+  }
+
+  private void addNames(List<Transfer> names, Set<String> sources, AccountId payer) {
+    names.add(name(Set.of(), "", 0, payer));
+    sources.forEach(source -> names.add(name(Set.of(Scope.SOURCE), source, 0, payer)));
+    for (int day : ledger.between(_ -> state.names.newestDays(DAYS))) {
+      names.add(name(Set.of(Scope.DAY), "", day, payer));
+      sources.forEach(
+          source -> names.add(name(Set.of(Scope.DAY, Scope.SOURCE), source, day, payer)));
+    }
   }
 
   /** Passes on a number from a row that was found, if these accounts still have it so. */
@@ -60,11 +68,14 @@ final class IdSearch {
     return account;
   }
 
-  private Transfer name(Set<Scope> scope, String source, int day) {
+  /** It is by account too, unless the payer is empty. */
+  private Transfer name(Set<Scope> parts, String source, int day, AccountId payer) {
+    Set<Scope> scope = payer.isEmpty() ? EnumSet.noneOf(Scope.class) : EnumSet.of(Scope.ACCOUNT);
+    scope.addAll(parts);
     Transfer row = new Transfer();
     row.day = day;
-    AccountId nobody = new AccountId();
-    new RowNames(Way.ids(scope), source, scope).nameById(row, id, nobody, nobody, false);
+
+    new RowNames(Way.ids(scope), source, scope).nameById(row, id, payer, new AccountId(), false);
     return row;
   }
 

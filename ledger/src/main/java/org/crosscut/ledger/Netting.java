@@ -42,8 +42,7 @@ final class Netting {
    */
   record Standing(Line line, int copy, BigDecimal amount) {
     Payment between(Party payer, Party payee) {
-      long pair = Hashing.mix(Hashing.mix(payer.bank(), payer.tag()), payee.bank(), payee.tag());
-      long key = Hashing.mix(pair, line.day, line.second);
+      long key = Payment.keyOf(payer, payee, line.day, line.second);
       if (line.second != Payment.NO_TIME) {
         key = Hashing.mix(key, line.amount.toString().hashCode(), (long) copy << 8 | line.check);
       }

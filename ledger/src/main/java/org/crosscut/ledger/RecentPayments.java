@@ -94,12 +94,13 @@ public final class RecentPayments {
 
   /**
    * The payments that stand under an id, oldest first. There may be several, since each bank and
-   * some sources and days have their own ids. Ids by account, and those of what non-members paid,
-   * are not found.
+   * some sources and days have their own ids. Those of what non-members paid are not found.
+   *
+   * @param payer an account here, without which ids by account are not found
    */
-  public List<Payment> withId(String transactionId) {
+  public List<Payment> withId(String transactionId, @Nullable String payer) {
     IdSearch search = new IdSearch(ledger, transactionId);
-    return search.find().stream()
+    return search.find(payer == null ? null : spelled(payer)).stream()
         .flatMap(saved -> find(saved, search).stream())
         .distinct()
         .sorted(Payment.OLDEST_FIRST)

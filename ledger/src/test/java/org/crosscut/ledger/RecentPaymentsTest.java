@@ -129,22 +129,30 @@ class RecentPaymentsTest extends OneBank {
             "b,v,a,x,9,@0T07:00,M",
             "c,u,a,x,8,@0T07:30,M",
             "a,x,c,q,4,,U"));
-    assertEquals(List.of("x>y 50 0 09:00"), show(recent().withId("T2")));
-    assertEquals(List.of("x>y 50 0"), show(recent().withId("T3")));
-    assertEquals(List.of("#1>x 9 0 07:00", "#2>x 8 0 07:30"), show(recent().withId("M")));
-    assertEquals(List.of("x>q 4"), show(recent().withId("U")));
-    assertEquals(List.of(), recent().withId("T4"));
+    assertEquals(List.of("x>y 50 0 09:00"), show(recent().withId("T2", null)));
+    assertEquals(List.of("x>y 50 0"), show(recent().withId("T3", null)));
+    assertEquals(List.of("#1>x 9 0 07:00", "#2>x 8 0 07:30"), show(recent().withId("M", null)));
+    assertEquals(List.of("x>q 4"), show(recent().withId("U", null)));
+    assertEquals(List.of(), recent().withId("T4", null));
     bank.post(ids("a,x,b,z,60,@0T09:05,T2", "a,x,b,y,-50,@0T08:30,T1"), CORRECT);
-    assertEquals(List.of("x>z 60 0 09:05"), show(recent().withId("T2")));
-    assertEquals(List.of(), recent().withId("T1"));
+    assertEquals(List.of("x>z 60 0 09:05"), show(recent().withId("T2", null)));
+    assertEquals(List.of(), recent().withId("T1", null));
     assertEquals(List.of("x>q 4", "x>y 50 0", "x>z 60 0 09:05"), out("x"));
+  }
+
+  @Test
+  void anIdByAccountIsFoundWithItsPayer() {
+    bank.intake.declare("statements", BY_ACCOUNT);
+    bank.post(ids("a,x,b,y,1,@0T08:00,7", "a,z,b,y,2,@0T08:00,7"), "Source", "statements");
+    assertEquals(List.of("z>y 2 0 08:00"), show(recent().withId("7", "z")));
+    assertEquals(List.of(), recent().withId("7", null));
   }
 
   @Test
   void idsByDayAndBySourceAreFound() {
     bank.intake.declare("cards", "{\"id_scope\": [\"day\", \"source\"]}");
     bank.post(ids("a,x,b,y,1,@-1T08:00,7", "a,x,b,y,2,@0T08:00,7"), "Source", "cards");
-    assertEquals(List.of("x>y 1 -1 08:00", "x>y 2 0 08:00"), show(recent().withId("7")));
+    assertEquals(List.of("x>y 1 -1 08:00", "x>y 2 0 08:00"), show(recent().withId("7", null)));
   }
 
   @ParameterizedTest
@@ -180,7 +188,8 @@ class RecentPaymentsTest extends OneBank {
     }
     for (int id = 0; id < 300; id++) {
       assertEquals(
-          Stream.ofNullable(standing.get("T" + id)).toList(), show(recent().withId("T" + id)));
+          Stream.ofNullable(standing.get("T" + id)).toList(),
+          show(recent().withId("T" + id, null)));
     }
   }
 
@@ -248,7 +257,7 @@ class RecentPaymentsTest extends OneBank {
     assertNotEquals(0, timedFiles());
     bank.passDays(5, 2);
     assertEquals(List.of(), out("x"));
-    assertEquals(List.of(), recent().withId("T"));
+    assertEquals(List.of(), recent().withId("T", null));
     assertEquals(0, timedFiles());
   }
 

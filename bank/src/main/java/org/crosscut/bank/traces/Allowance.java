@@ -7,8 +7,8 @@ import org.crosscut.site.node.Voter;
 
 /**
  * How many bytes a bank's traces may send. They count towards the next round's, and must leave that
- * room: all banks together use at most half of its bound. The allowance begins again after each
- * round, and after a day, since stolen money does not wait for a round that nobody asks for.
+ * room: all banks together use at most half of its bound. So the allowance begins again only after
+ * a round, whether that is published or refused.
  *
  * @param accounts how many the ledger knows, which are about as sure to be vertices
  */
@@ -17,32 +17,27 @@ record Allowance(Voter<?, ?, ?> voter, TraceBook book, IntSupplier accounts) {
    * What was sent since a round was over.
    *
    * @param owed the bytes that the next round must count, besides those that it meters
-   * @param bytes all since {@code dayMillis}
+   * @param bytes all, those during that round included
    */
-  record Use(long afterRound, long owed, long bytes, long dayMillis) {
-    static final Use NONE = new Use(0, 0, 0, 0);
+  record Use(long afterRound, long owed, long bytes) {
+    static final Use NONE = new Use(0, 0, 0);
 
-    Use plus(Fact.Spent spent, long nowMillis) {
+    Use plus(Fact.Spent spent) {
       long round = spent.afterRound();
-      long before = bytesAt(round, nowMillis);
-      return new Use(
-          round,
-          owedAfter(round) + spent.between(),
-          before + spent.bytes(),
-          before == 0 ? nowMillis : dayMillis);
+      return new Use(round, owedAfter(round) + spent.between(), bytesAfter(round) + spent.bytes());
     }
 
     long owedAfter(long round) {
       return round == afterRound ? owed : 0;
     }
 
-    long bytesAt(long round, long nowMillis) {
-      return round == afterRound && nowMillis - dayMillis < TraceBook.DAY_MILLIS ? bytes : 0;
+    long bytesAfter(long round) {
+      return round == afterRound ? bytes : 0;
     }
   }
 
   long bytesLeft() {
-    return wholeBytes() - book.use().bytesAt(voter.state().newestRoundOver(), book.ageMillis());
+    return wholeBytes() - book.use().bytesAfter(voter.state().newestRoundOver());
   }
 
   /** The last quarter is for the traces that are under way. */
@@ -54,9 +49,13 @@ record Allowance(Voter<?, ?, ?> voter, TraceBook book, IntSupplier accounts) {
     SiteState state = voter.state();
     long vertices =
         Math.max(accounts.getAsInt(), state.latest().map(c -> c.manifest().vertices()).orElse(0L));
+    // The bound shrinks as epsilon grows, and the next round may have the default or the last
+    // one's.
+    double epsilon =
+        Math.max(
+            RoundSpec.DEFAULT_EPSILON, state.latest().map(c -> c.manifest().epsilon()).orElse(0.0));
     long share =
-        RoundSpec.growingBytes(vertices, RoundSpec.DEFAULT_EPSILON)
-                / voter.members().numbers().size()
+        RoundSpec.growingBytes(vertices, epsilon) / voter.members().numbers().size()
             + RoundSpec.OVERHEAD_BYTES_A_BANK;
     return share / 2;
   }

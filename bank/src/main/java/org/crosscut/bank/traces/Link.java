@@ -51,9 +51,9 @@ final class Link {
     return new Saved(List.copyOf(sent), tip, answer, heard);
   }
 
-  Standing standing(long nowMillis) {
-    return new Standing(
-        answer, sent.size() - delivered, heard.mark, countAt(nowMillis) < MOST_NOTICES_A_DAY);
+  Standing standing(long nowMillis, boolean isBookFull) {
+    boolean hasRoom = !isBookFull && countAt(nowMillis) < MOST_NOTICES_A_DAY;
+    return new Standing(answer, sent.size() - delivered, heard.mark, hasRoom);
   }
 
   void add(Notice notice, long nowMillis) {

@@ -118,14 +118,14 @@ record Starts(
     int quota = voter.node().config().policy().traceQuota();
     // Before the search, or a caller could go on asking which ids exist.
     if (book.startsToday() >= quota) throw overQuota(quota);
+    if (book.isFull()) throw full();
     if (!allowance.admitsAStart()) {
       throw new ApiError(
           429,
-          "this bank's traces have sent nearly all the bytes that they may; that begins again after the next round, or a day");
+          "this bank's traces have sent nearly all the bytes that they may; that begins again after the next round");
     }
     String transaction = request.transactionId;
-    Stop.Step first =
-        transaction == null ? null : notices.step(bank(), id, 1, find(transaction, request));
+    Stop.Step first = transaction == null ? null : first(id, find(transaction, request));
     String account = first == null ? known(request.account) : ownEnd(first.payment());
     Long since =
         first != null ? null : request.since != null ? request.since : (Long) usualSince(account);
@@ -134,8 +134,18 @@ record Starts(
     switch (clerk.log(0, List.of(new Fact.Started(id, report, first, quota)))) {
       case OTHER_REQUEST -> throw keyIsUsed();
       case OVER_QUOTA -> throw overQuota(quota);
+      case FULL -> throw full();
       case DONE -> voter.tryToCatchUp();
     }
+  }
+
+  private Stop.Step first(String trace, Payment payment) {
+    boolean isOwn = payment.payer().bank() == bank();
+    List<Payment> out =
+        isOwn
+            ? ledger.recent().statement(payment.payer().account(), payment.earliest()).out()
+            : List.of();
+    return notices.step(bank(), trace, 1, payment, out);
   }
 
   private void requireOn() {
@@ -155,7 +165,7 @@ record Starts(
   /** Each bank has its own ids, so one of this bank's payments comes before another's mirror. */
   private Payment find(String transaction, Request request) {
     List<Payment> all =
-        ledger.recent().withId(transaction).stream()
+        ledger.recent().withId(transaction, request.account).stream()
             .filter(one -> request.account == null || isOwnEnd(request.account, one))
             .filter(one -> request.since == null || one.latest() >= request.since)
             .toList();
@@ -164,7 +174,7 @@ record Starts(
     if (meant.isEmpty()) {
       throw new ApiError(
           404,
-          "this bank has no payment that stands under that id; if it is old, or its rows have no ids, give the account instead");
+          "this bank has no payment that stands under that id. With ids by account, add the payer's as account. If it is old, has no id or came from a non-member, give only the account");
     }
     if (meant.size() > 1) {
       throw new ApiError(
@@ -207,6 +217,11 @@ record Starts(
 
   private static ApiError keyIsUsed() {
     return new ApiError(409, "this Idempotency-Key has started another trace");
+  }
+
+  private static ApiError full() {
+    return new ApiError(
+        429, "this bank has no room for more traces, until its stalest is a week old");
   }
 
   private static ApiError overQuota(int quota) {

@@ -45,13 +45,17 @@ public final class TraceBook {
   /** Payments and notices, of about 700 bytes each. Beyond that the stalest traces go early. */
   static final int MOST_SIZE = 100_000;
 
+  /** But none goes sooner than this: starts are refused instead, and other banks' notices wait. */
+  static final long LEAST_KEPT_MILLIS = 7 * DAY_MILLIS;
+
   private static final String FILE = "traces";
 
   /** What an entry answers, which matters only for a start. */
   enum Verdict {
     DONE,
     OTHER_REQUEST,
-    OVER_QUOTA
+    OVER_QUOTA,
+    FULL
   }
 
   /** An alert, with where it stands now. */
@@ -136,7 +140,7 @@ public final class TraceBook {
         case Fact.Matched matched -> match(matched, entry.at());
         case Fact.Followed followed -> follow(followed, entry.at());
         case Fact.Answered(int from, Letter.Receipt receipt) -> link(from).take(receipt);
-        case Fact.Spent spent -> use = use.plus(spent, ageMillis);
+        case Fact.Spent spent -> use = use.plus(spent);
       }
     }
     forget();
@@ -152,6 +156,7 @@ public final class TraceBook {
           : Verdict.OTHER_REQUEST;
     }
     if (starts.size() >= started.quota()) return Verdict.OVER_QUOTA;
+    if (isFull()) return Verdict.FULL;
     starts.add(ageMillis);
     trace = trace.with(started.report());
     Stop.Step first = started.first();
@@ -252,7 +257,9 @@ public final class TraceBook {
     long horizonMillis = ageMillis - LIVE_MILLIS;
     while (!traces.isEmpty()) {
       Trace stalest = traces.firstEntry().getValue();
-      if (size <= mostSize && ageMillis - stalest.ageMillis() < KEPT_MILLIS) break;
+      long keptMillis = size <= mostSize ? KEPT_MILLIS : LEAST_KEPT_MILLIS;
+      // Traces that are under way go on growing in a full book, and the heap must bound that.
+      if (ageMillis - stalest.ageMillis() < keptMillis && size <= mostSize * 3 / 2) break;
       traces.remove(stalest.id());
       unindex(stalest);
       stalest.stops().forEach(stop -> stop.alerts().forEach(one -> alerts.remove(one.number())));
@@ -280,6 +287,11 @@ public final class TraceBook {
 
   synchronized long ageMillis() {
     return ageMillis;
+  }
+
+  synchronized boolean isFull() {
+    return size >= mostSize
+        && ageMillis - traces.firstEntry().getValue().ageMillis() < LEAST_KEPT_MILLIS;
   }
 
   synchronized boolean isEmpty() {
@@ -350,7 +362,7 @@ public final class TraceBook {
   }
 
   synchronized Link.Standing standing(int other) {
-    return Objects.requireNonNullElseGet(links.get(other), Link::new).standing(ageMillis);
+    return Objects.requireNonNullElseGet(links.get(other), Link::new).standing(ageMillis, isFull());
   }
 
   synchronized Letter.Parcel next(int other, int mostNotices) {

@@ -178,11 +178,8 @@ final class Tracker implements AutoCloseable {
     List<Fact> facts = new ArrayList<>();
     for (Trace.Waiting one : trace.stillWaiting(ageMillis).toList()) {
       if (!one.notice().payee().equals(account)) continue;
-      List<Payment> free =
-          payments.mirrors(one.bank(), Notices.payerOf(one.notice()), account).stream()
-              .filter(mirror -> !taken.contains(mirror.key()))
-              .toList();
-      Notices.match(one.notice(), free)
+      List<Payment> mirrors = payments.mirrors(one.bank(), Notices.payerOf(one.notice()), account);
+      Notices.match(one.notice(), mirrors, taken)
           .ifPresent(mirror -> {
             taken.add(mirror.key());
             facts.add(new Fact.Matched(trace.id(), one.bank(), one.notice().id(), mirror));
@@ -200,21 +197,26 @@ final class Tracker implements AutoCloseable {
             ? since
             : stop.alerts().stream().mapToLong(a -> a.payment().earliest()).min().orElseThrow();
     Statement statement = statements.apply(around);
+    Map<String, Integer> omitted = new TreeMap<>();
+    List<Payment> money = since != null ? List.of() : money(stop, statement, omitted);
     Outcome outcome =
         since != null
             ? Rule.DEFAULT.start(statement, since)
-            : Rule.DEFAULT.follow(statement, reached(stop, statement), hop - 1);
-    Map<String, Integer> omitted = new TreeMap<>();
+            : money.isEmpty()
+                ? new Outcome(List.of(), Map.of(), 0)
+                : Rule.DEFAULT.follow(statement, money, hop - 1);
     outcome.omitted().forEach((why, count) -> omitted.put(Gaps.nameOf(why), count));
     if (!statement.allOut()) omitted.put(Gaps.UNREAD, 1);
     int room = Trace.MOST_STEPS - trace.steps() - added.getOrDefault(trace.id(), 0);
     List<Stop.Step> steps = new ArrayList<>();
+    Set<Payment> known = new HashSet<>();
+    stop.steps().forEach(step -> known.addAll(Rereading.find(step.payment(), statement.out())));
     for (Payment payment : outcome.followed()) {
-      if (stop.hasFollowed(payment)) continue;
+      if (known.contains(payment)) continue;
       if (hop >= Trace.MOST_HOPS || steps.size() >= room) {
         omitted.merge(hop >= Trace.MOST_HOPS ? Gaps.HOPS : Gaps.TOO_MANY, 1, Integer::sum);
       } else {
-        steps.add(notices.step(bank, trace.id(), hop + 1, payment));
+        steps.add(notices.step(bank, trace.id(), hop + 1, payment, statement.out()));
       }
     }
     added.merge(trace.id(), steps.size(), Integer::sum);
@@ -226,11 +228,23 @@ final class Tracker implements AutoCloseable {
             new Fact.Followed(trace.id(), stop.account(), steps, omitted, outcome.armedUntil()));
   }
 
-  /** As they stand now, since a reversal or the day's later rows may have changed their amounts. */
-  private static List<Payment> reached(Stop stop, Statement statement) {
+  /** The trace's payments into the account, as they stand now. It counts those that are gone. */
+  private List<Payment> money(Stop stop, Statement statement, Map<String, Integer> omitted) {
     Map<Long, Payment> byKey = new LinkedHashMap<>();
-    stop.alerts().forEach(alert -> byKey.put(alert.payment().key(), alert.payment()));
-    statement.in().forEach(payment -> byKey.replace(payment.key(), payment));
+    for (Stop.Alert alert : stop.alerts()) {
+      Payment was = alert.payment();
+      List<Payment> now = Rereading.find(was, statement.in());
+      boolean isSure = statement.allIn();
+      // What a customer here has paid with no time is only in that one's statement.
+      if (now.isEmpty() && was.payer().bank() == bank) {
+        Statement payers = payments.statement(was.payer().account(), was.earliest());
+        now = Rereading.find(was, payers.out());
+        isSure = payers.allOut();
+      }
+      if (now.isEmpty() && isSure) omitted.merge(Gaps.REVERSED, 1, Integer::sum);
+      if (now.isEmpty() && !isSure) now = List.of(was);
+      now.forEach(one -> byKey.putIfAbsent(one.key(), Rereading.sharpened(was, one)));
+    }
     return List.copyOf(byKey.values());
   }
 

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.crosscut.protocol.traces.Letter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ class ExchangeTest {
   @TempDir Path scratch;
 
   private int noticesSent;
+  private boolean matches = true;
   private Bank sender = new Bank(0);
   private Bank receiver = new Bank(1);
 
@@ -67,7 +69,7 @@ class ExchangeTest {
 
     void step() {
       log(book, 0, exchange.listen(List.of(1 - number), takesPart).toArray(Fact[]::new));
-      for (Trace trace : book.all()) {
+      for (Trace trace : matches ? book.all() : List.<Trace>of()) {
         for (Trace.Waiting one : trace.waiting()) {
           // Each match has a mirror of its own, so only the notice's id can tell a repeat.
           var mirror = Payments.toBank(1, one.notice().payee(), "5", Payments.DAY, noticesSent);
@@ -182,6 +184,24 @@ class ExchangeTest {
     settle();
     assertEquals(1, noticesSent);
     assertEquals(List.of("a"), alerted(receiver.book));
+  }
+
+  @Test
+  void noticesBeyondThoseOfADayWaitForTheNext() {
+    sender.bytesLeft = Integer.MAX_VALUE;
+    int count = Link.MOST_NOTICES_A_DAY + 5;
+    log(
+        sender.book,
+        0,
+        IntStream.range(0, count).mapToObj(n -> report("k" + n, 1, QUOTA)).toArray(Fact[]::new));
+    matches = false;
+    settle();
+    assertEquals(5, sender.book.standing(1).due());
+    assertEquals(Link.MOST_NOTICES_A_DAY, receiver.book.unmatched());
+    log(receiver.book, TraceBook.DAY_MILLIS);
+    settle();
+    assertEquals(count, receiver.book.unmatched());
+    assertEquals(count, noticesSent);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.trace.Payment;
@@ -26,12 +27,13 @@ class NoticesTest {
     return Payments.toBank(1, "mule", amount, day, second);
   }
 
-  private static Notice noticeOf(String key, Payment sent) {
-    return Objects.requireNonNull(NOTICES.step(0, NOTICES.traceId(key), 1, sent).notice());
+  private static Notice noticeOf(String key, Payment sent, Payment... out) {
+    return Objects.requireNonNull(
+        NOTICES.step(0, NOTICES.traceId(key), 1, sent, List.of(out)).notice());
   }
 
   private static Optional<Payment> match(Payment sent, Payment... mirrors) {
-    return Notices.match(noticeOf("key", sent), List.of(mirrors));
+    return Notices.match(noticeOf("key", sent), List.of(mirrors), Set.of());
   }
 
   @Test
@@ -50,12 +52,33 @@ class NoticesTest {
             paid("500", DAY, 3602),
             paid("500", DAY + 3, 50),
             paid("500", DAY - 1, NO_TIME),
+            paid("485", DAY, 3600),
+            paid("500", DAY - 1, 86_399),
             paid("740", DAY, NO_TIME),
             paid("500", NO_DAY, NO_TIME))) {
       assertEquals(Optional.of(mirror), match(SENT, mirror));
     }
-    assertEquals(Optional.of(SENT), match(paid("740", DAY, NO_TIME), SENT));
+    assertEquals(Optional.of(paid("500", DAY, NO_TIME)), match(paid("740", DAY, NO_TIME), SENT));
     assertEquals(Optional.of(SENT), match(paid("500", NO_DAY, NO_TIME), SENT));
+  }
+
+  @Test
+  void anEarlierEqualPaymentDoesNotStandInForALateMirror() {
+    Payment earlier = paid("500", DAY, 10);
+    Notice notice = noticeOf("key", SENT, earlier, SENT);
+    assertEquals(Optional.empty(), Notices.match(notice, List.of(earlier), Set.of()));
+    Payment ahead = paid("500", DAY, 3602);
+    List<Payment> three = List.of(earlier, ahead, paid("500", DAY, 9000));
+    assertEquals(Optional.of(ahead), Notices.match(notice, three, Set.of()));
+  }
+
+  @Test
+  void aSumMeansAllTheDaysRowsAndEachOfThoseMeansTheSum() {
+    Payment sum = paid("503", DAY, NO_TIME);
+    assertEquals(Optional.of(sum), match(sum, SENT, paid("3", DAY, 9000), paid("7", DAY - 1, 5)));
+    Notice notice = noticeOf("key", SENT);
+    assertEquals(Optional.of(sum), Notices.match(notice, List.of(sum), Set.of(sum.key())));
+    assertEquals(Optional.empty(), Notices.match(notice, List.of(SENT), Set.of(SENT.key())));
   }
 
   /** A byte of hash lets one in 256 through. */
@@ -69,7 +92,8 @@ class NoticesTest {
             paid("9000", NO_DAY, NO_TIME))) {
       long wrong =
           IntStream.range(0, 2000)
-              .filter(n -> Notices.match(noticeOf("key" + n, SENT), List.of(other)).isPresent())
+              .filter(n ->
+                  Notices.match(noticeOf("key" + n, SENT), List.of(other), Set.of()).isPresent())
               .count();
       assertTrue(wrong < 50, wrong + " of 2000 for " + other);
     }
@@ -80,7 +104,8 @@ class NoticesTest {
     Notice notice = noticeOf("key", SENT);
     long amounts =
         IntStream.range(1, 25_600)
-            .filter(n -> Notices.match(notice, List.of(paid("" + n, DAY, 3600))).isPresent())
+            .filter(
+                n -> Notices.match(notice, List.of(paid("" + n, DAY, 3600)), Set.of()).isPresent())
             .count();
     assertTrue(amounts > 50, amounts + " amounts fit");
     assertEquals(

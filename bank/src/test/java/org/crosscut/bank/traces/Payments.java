@@ -3,7 +3,6 @@ package org.crosscut.bank.traces;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.crosscut.ledger.trace.Party;
 import org.crosscut.ledger.trace.Payment;
 
@@ -16,15 +15,17 @@ final class Payments {
 
   static Payment toBank(int bank, String payee, String amount, int day, int second) {
     Party payer = new Party(0, "victim", 77);
-    long key = Objects.hash(payee, amount, day, second);
-    return new Payment(key, payer, new Party(bank, payee, 0), new BigDecimal(amount), day, second);
+    Party to = new Party(bank, payee, payee.hashCode());
+    long key =
+        Payment.keyOf(payer, to, day, second) + (second == Payment.NO_TIME ? 0 : amount.hashCode());
+    return new Payment(key, payer, to, new BigDecimal(amount), day, second);
   }
 
   /** The report of a payment to an account that is named as the trace's key. */
   static Fact.Started report(String key, int payeeBank, int quota) {
     String trace = NOTICES.traceId(key);
     var report = new Trace.Report(key, "a scam", "ann", Instant.EPOCH, "t", "victim", null);
-    Stop.Step step = NOTICES.step(0, trace, 1, toBank(payeeBank, key, "500.10", DAY, 9));
+    Stop.Step step = NOTICES.step(0, trace, 1, toBank(payeeBank, key, "500.10", DAY, 9), List.of());
     return new Fact.Started(trace, report, step, quota);
   }
 

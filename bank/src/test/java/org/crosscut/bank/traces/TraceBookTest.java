@@ -8,6 +8,7 @@ import static org.crosscut.bank.traces.TraceBook.DAY_MILLIS;
 import static org.crosscut.bank.traces.TraceBook.KEPT_MILLIS;
 import static org.crosscut.bank.traces.TraceBook.LIVE_MILLIS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.Closeable;
@@ -58,10 +59,31 @@ class TraceBookTest {
   @Test
   void aFullBookForgetsItsStalestTracesAndTheirNotices() {
     TraceBook small = new TraceBook(0, 20);
-    IntStream.range(0, 100).forEach(n -> log(small, n, report("k" + n, n % 2, MANY)));
+    IntStream.range(0, 100).forEach(n -> log(small, n * DAY_MILLIS, report("k" + n, n % 2, MANY)));
     assertEquals(List.of("k92", "k94", "k96", "k98"), alerted(small));
     assertEquals(50, small.lastAlert());
     assertTrue(small.standing(1).due() >= 4 && small.standing(1).due() <= 5);
+  }
+
+  @Test
+  void aFullBookTakesNoMoreUntilItsStalestTraceIsAWeekOld() {
+    TraceBook small = new TraceBook(0, 6);
+    log(small, 0, report("a", 0, MANY), report("b", 0, MANY));
+    assertEquals(Verdict.FULL, log(small, 7 * DAY_MILLIS - 1, report("c", 0, MANY)));
+    assertFalse(small.standing(1).hasRoom());
+    assertEquals(List.of("a", "b"), alerted(small));
+    log(small, 7 * DAY_MILLIS);
+    assertTrue(small.standing(1).hasRoom());
+    assertEquals(Verdict.DONE, log(small, 7 * DAY_MILLIS, report("c", 0, MANY)));
+    assertEquals(List.of("b", "c"), alerted(small));
+  }
+
+  @Test
+  void onlyARoundRenewsTheAllowance() {
+    log(book, 0, new Fact.Spent(4, 90, 90));
+    log(book, 3 * DAY_MILLIS, new Fact.Spent(4, 10, 10));
+    assertEquals(100, book.use().bytesAfter(4));
+    assertEquals(0, book.use().bytesAfter(5));
   }
 
   @Test

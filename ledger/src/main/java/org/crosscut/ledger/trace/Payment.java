@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Comparator;
+import java.util.List;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
@@ -36,6 +38,31 @@ public record Payment(long key, Party payer, Party payee, BigDecimal amount, int
 
   public static final Comparator<Payment> OLDEST_FIRST =
       Comparator.comparingLong(Payment::earliest).thenComparingLong(Payment::key);
+
+  /** The whole key of a day's sum, and the beginning of a timed row's. */
+  public static long keyOf(Party payer, Party payee, int day, int second) {
+    long pair = Hashing.mix(Hashing.mix(payer.bank(), payer.tag()), payee.bank(), payee.tag());
+    return Hashing.mix(pair, day, second);
+  }
+
+  /** This one and its pair's others of the day, as a bank that keeps no times has them. */
+  public Payment withItsDay(List<Payment> all) {
+    BigDecimal sum =
+        all.stream()
+            .filter(one -> one.key != key && one.day == day && hasEndsOf(one))
+            .map(Payment::amount)
+            .reduce(amount, BigDecimal::add);
+    return new Payment(keyOf(payer, payee, day, NO_TIME), payer, payee, sum, day, NO_TIME);
+  }
+
+  /** It goes by the tags, since the ids at a bank that has left are erased. */
+  public boolean hasEndsOf(Payment other) {
+    return keyOf(payer, payee, 0, 0) == keyOf(other.payer, other.payee, 0, 0);
+  }
+
+  public boolean hasAmountOf(Payment other) {
+    return amount.compareTo(other.amount) == 0;
+  }
 
   public boolean hasDay() {
     return day != NO_DAY;
