@@ -5,7 +5,6 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.draw.Draw;
 import org.crosscut.spectral.sparsify.draw.Ends;
@@ -72,9 +71,8 @@ public final class Sparsifier {
     char[] local = LocalResistances.of(share, degrees);
     SlowResistances slow = SlowResistances.estimate(share, degrees, local, Hashing.mix(seed, 0));
     progress.stage("sample");
-    CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
     return new Rates(
-        Ends.of(share, slow, bound, budget, degrees.parts()),
+        Ends.of(share, slow, local, peers, budget, degrees.parts()),
         Remoteness.of(share, local, slow, budget),
         Hashing.mix(seed, 1));
   }

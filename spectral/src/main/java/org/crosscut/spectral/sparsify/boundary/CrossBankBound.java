@@ -27,7 +27,7 @@ public final class CrossBankBound {
   private final Footing footing;
 
   /** By vertex, for the ghosts. */
-  private final byte[] classes;
+  private byte[] classes = {};
 
   /**
    * By vertex, the code of the support that this bank gave a ghost, and what each adds to a class.
@@ -39,10 +39,10 @@ public final class CrossBankBound {
   /** By class. */
   private final float[] conductanceOf = new float[1 << Byte.SIZE];
 
-  private final int[] legs;
+  private int[] legs = {};
   private final float[] rateOfPeer;
 
-  /** Talks to the peers twice. Collective. */
+  /** Has the first exchange with the peers, that of support. Collective. */
   public CrossBankBound(
       Pairs share, char[] local, SlowResistances slow, Peers peers, Budget budget) {
     this.own = share.own();
@@ -61,11 +61,30 @@ public final class CrossBankBound {
       this.footing = blank.await();
       footing.add(peers, support);
     }
-    try (var described = new Aside<>("legs", this::describePayers)) {
-      this.classes = peers.swapClasses(footing.classes());
-      this.legs = described.await();
-    }
     this.rateOfPeer = new float[peers.banks()];
+  }
+
+  /**
+   * The second exchange, before which only the own accounts' {@link #local} may be asked for.
+   * Collective.
+   *
+   * @param meanwhile is run beside it, and must not use the team
+   */
+  public void classify(Pairs share, Peers peers, Runnable meanwhile) {
+    byte[] ofRows = footing.classes();
+    Aside<int[]> described =
+        new Aside<>(
+            "before classes",
+            () -> {
+              meanwhile.run();
+              return describePayers();
+            });
+    try {
+      classes = peers.swapClasses(ofRows);
+      legs = described.await();
+    } finally {
+      described.stop();
+    }
     long links = (long) share.sums(1, (tile, into) -> into[0] = tile.entries(Tile.GHOSTS))[0];
     int stride = Crossing.stride(links / peers.banks());
     double[] weightByOctave =

@@ -6,6 +6,7 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Crossing;
+import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -34,15 +35,27 @@ public record Ends(
   private static final int GRAIN = 1 << 16;
 
   /**
-   * Collective.
+   * Has both exchanges with the peers. Collective.
    *
    * @param room becomes the table. A new one of a large bank's size takes a second to clear.
    */
   public static Ends of(
-      Pairs share, SlowResistances slow, CrossBankBound bound, Budget budget, int[] room) {
+      Pairs share, SlowResistances slow, char[] local, Peers peers, Budget budget, int[] room) {
+    CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
     Ends ends = new Ends(room, share.own(), bound, slow, budget);
-    Parallel.forRange(share.vertices(), GRAIN, ends::fill);
-    Pricing.settle(share, ends);
+    Pricing pricing = new Pricing(share, ends);
+    bound.classify(
+        share,
+        peers,
+        () -> {
+          Parallel.forRange(ends.own, GRAIN, ends::fill);
+          pricing.begin(share);
+        });
+    Parallel.forRange(
+        share.vertices() - ends.own,
+        GRAIN,
+        (from, to) -> ends.fill(ends.own + from, ends.own + to));
+    pricing.settle(share);
     return ends;
   }
 

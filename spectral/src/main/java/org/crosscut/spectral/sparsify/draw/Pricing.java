@@ -1,11 +1,13 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import java.util.Objects;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the prices of the {@link Ends}, by sweeps that work out the variance which a draw would
@@ -39,22 +41,35 @@ final class Pricing {
   /** By tile of this rank. */
   private final boolean[] isSettled;
 
-  private Pricing(Pairs share, Ends ends) {
+  /** By tile, what has been summed of its present sweep. */
+  private final @Nullable Moments[] begun;
+
+  /** Each row's variance, and the raw second moment of its light edges. */
+  private record Moments(Sums variance, Sums raw) {}
+
+  Pricing(Pairs share, Ends ends) {
     this.ends = ends;
     this.price = new byte[share.own()];
     this.isSettled = new boolean[share.tiles().count()];
+    this.begun = new Moments[isSettled.length];
+  }
+
+  /** The part of the first sweep that needs nothing of the ghosts. */
+  void begin(Pairs share) {
+    guess(share);
+    share.pass(tile -> {
+      if (!tile.isOfGhosts()) begun[tile.index()] = ofInnerPairs(tile);
+    });
   }
 
   /** Collective. */
-  static void settle(Pairs share, Ends ends) {
-    Pricing pricing = new Pricing(share, ends);
-    pricing.guess(share);
+  void settle(Pairs share) {
     for (int sweeps = 1; ; sweeps++) {
       boolean isFirst = sweeps == 1;
-      boolean[] wasSettled = pricing.isSettled.clone();
-      Shared moved = Shared.of(pricing.price).where(tile -> !wasSettled[tile]);
-      double open = share.sums(1, (tile, into) -> into[0] = pricing.sweep(tile, isFirst), moved)[0];
-      ends.adopt(pricing.price);
+      boolean[] wasSettled = isSettled.clone();
+      Shared moved = Shared.of(price).where(tile -> !wasSettled[tile]);
+      double open = share.sums(1, (tile, into) -> into[0] = sweep(tile, isFirst), moved)[0];
+      ends.adopt(price);
       if (open == 0 || sweeps == MOST_SWEEPS) return;
     }
   }
@@ -81,9 +96,11 @@ final class Pricing {
     if (tile.isOfGhosts() || isSettled[index]) {
       return 0;
     }
-    Sums variance = new Sums(tile);
-    Sums raw = new Sums(tile);
-    sum(tile, variance, raw);
+    Moments moments = Objects.requireNonNullElseGet(begun[index], () -> ofInnerPairs(tile));
+    begun[index] = null;
+    sum(tile, Tile.GHOSTS, moments);
+    Sums variance = moments.variance;
+    Sums raw = moments.raw;
     float allowance = ends.budget().rowVariance();
     float worst = 0;
     for (int v = tile.from(), to = tile.to(), lowest = ends.lowestPrice(); v < to; v++) {
@@ -99,14 +116,19 @@ final class Pricing {
     return isSettled[index] ? 0 : 1;
   }
 
-  /** Each row's variance, and the raw second moment of its light edges. */
-  private void sum(Tile tile, Sums variance, Sums raw) {
+  private Moments ofInnerPairs(Tile tile) {
+    Moments moments = new Moments(new Sums(tile), new Sums(tile));
+    sum(tile, Tile.ALL & ~Tile.GHOSTS, moments);
+    return moments;
+  }
+
+  private void sum(Tile tile, int kinds, Moments into) {
     ChunkRates rates = new ChunkRates(ends, tile);
-    while (tile.next()) {
+    for (tile.rewind(); tile.next(kinds); ) {
       rates.readLocal(tile.size());
       momentsInPlace(tile.size(), rates.local, rates.scale, tile.weight);
-      variance.add(tile, tile.weight, tile.weight);
-      raw.add(tile, rates.scale, rates.scale);
+      into.variance.add(tile, tile.weight, tile.weight);
+      into.raw.add(tile, rates.scale, rates.scale);
     }
   }
 

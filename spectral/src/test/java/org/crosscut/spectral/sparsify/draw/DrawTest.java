@@ -15,7 +15,6 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.Banks;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.Previews;
-import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
@@ -84,12 +83,7 @@ class DrawTest {
     char[] local = LocalResistances.of(share, degrees);
     SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
     Peers nobody = new Banks(ACCOUNTS, payments(), _ -> 0).nobody();
-    return Ends.of(
-        share,
-        slow,
-        new CrossBankBound(share, local, slow, nobody, BUDGET),
-        BUDGET,
-        degrees.parts());
+    return Ends.of(share, slow, local, nobody, BUDGET, degrees.parts());
   }
 
   /** Returns the weights before it. */

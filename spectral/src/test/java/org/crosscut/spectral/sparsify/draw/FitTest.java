@@ -75,8 +75,9 @@ class FitTest {
       Degrees degrees = Degrees.of(share);
       char[] local = LocalResistances.of(share, degrees);
       SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
-      CrossBankBound bound = new CrossBankBound(share, local, slow, new Vouching(), BUDGET);
-      try (Draw draw = new Draw(share, Ends.of(share, slow, bound, BUDGET, degrees.parts()), 1)) {
+      Ends ends = Ends.of(share, slow, local, new Vouching(), BUDGET, degrees.parts());
+      CrossBankBound bound = ends.bound();
+      try (Draw draw = new Draw(share, ends, 1)) {
         draw.begin(Previews.IGNORED);
         double[] exact = ofGhosts(share);
         double[] kept;
