@@ -56,7 +56,28 @@ On 628 million pairs in one process, the pairs could leave after 87 CPU seconds,
 | The fit's second sweep sums only the neighbours' pulls. Ranks tell each other their largest component as bits, before they look for outliers. | 13.0 → 10.8 for the fit with its bridges, on 140 million pairs. A range had taken most accounts for outliers, as it knew only half of the largest component. |
 | The table of ends takes over the degrees' array, and the footing is cleared while the peers answer | Clearing 0.5 GB had stopped all other threads for 1.3 s, on 419 million pairs |
 | Cores are searched for in all tiles of a large block together, up to 2 million accounts | With a third of the accounts in blocks of 770,000, which had made four fifths of the contracted graph: resistances 21.2 → 14.8 on 140 million pairs, and 0.1% fewer edges |
+| Inner pairs are priced while the peers' classes are awaited | Four fifths of the sweep, or 2 s at full size, where the cores had been idle. Not timed with real peers. |
 | Only the tiles that a sweep or a mend has changed are sent again | By arithmetic up to 300 MB for each mend at full size |
+
+### On real machines
+
+One range in a first round at full size (96ec38b1), from its profile. The engine was cold. It had neither the search in large blocks nor the prices during the wait.
+
+| Stage | Seconds |
+|---|--:|
+| Degrees and local resistances | 5 |
+| Cores | 7 |
+| The contracted graph, its modes and cuts | 9 |
+| Support | 2 |
+| From the last peer's support to the classes | 5 |
+| Prices | 2.5 |
+| The draw between tiles | 7 |
+| **From the tiles to the first pairs, without the wait for the slowest bank** | **37** |
+| Coding those | 3 |
+| The rest of the draw and the top-up; bridges; fit | 6; 4; 4 |
+| Coding the rest; measurement | 5; 16 |
+
+**The aim for that way was 15 s, and is missed.** The first pairs fill the link for about 13 s, and the next came 17 s after them.
 
 ## What did not help
 
@@ -65,7 +86,8 @@ On 628 million pairs in one process, the pairs could leave after 87 CPU seconds,
 | The rows of a net in the order of their lengths, so that no branch is missed | No gain. Without the loop that touches the neighbours first, the filter took twice as long. |
 | Potentials that average all neighbours seen so far, in place of one parent. Any unit flow bounds the resistance. | Five steps then do about what six did: 294,000 nodes for 268,000. The averaging costs about that step. |
 | A least rate of 7 local resistances, for 7.5 | 2.7% fewer edges, with errors of 0.42 to 0.44. At 6.5 the typical row is noisy enough to start the wide search, and **the sampler takes ten times as long**. At 7.5 it is a tenth below that threshold. |
-| Sure pairs, before the rates | Not built. By arithmetic the sample would pass only 5 s before the last byte leaves, so they could gain no more than that, and they add 3.6% to the bytes. |
+| One account stands for the largest component when outliers are joined | No gain |
+| Sure pairs, before the rates | Not built. The last pages wait for the fit and not for the link, so that would have to be quicker first. They also add 3.6% to the bytes. |
 | Only the ghosts near the border travel | Not built. About 100 MB a range, or half a second, and a survivor would have to work out the rest. |
 
 ## What is left
