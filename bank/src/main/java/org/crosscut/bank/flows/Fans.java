@@ -2,6 +2,7 @@ package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,10 @@ final class Fans {
   /** An account with more in one direction is a shop or an employer. This bounds the work too. */
   private static final int MOST_LINKS = 32;
 
+  /** A filter of a megabyte stays in the cache, and spares nearly all links the map. */
+  private static final int FILTER_BITS = 23;
+
+  private final long[] filter;
   private final Pool pool;
   private final Scoring scoring;
   private final Long2ObjectMap<int[]> linksBySide = new Long2ObjectOpenHashMap<>();
@@ -24,16 +29,21 @@ final class Fans {
   Fans(Pool pool, Scoring scoring, IntStream crossing) {
     this.pool = pool;
     this.scoring = scoring;
-    long[] keys =
-        crossing
-            .mapToLong(
-                link -> side(pool.account(link), pool.isIncoming(link)) << Integer.SIZE | link)
-            .toArray();
-    Arrays.sort(keys);
+    int[] links = crossing.toArray();
+    long[] keys = new long[links.length];
+    for (int i = 0; i < links.length; i++) {
+      keys[i] = 2L * pool.account(links[i]) + pool.way(links[i]) / 2 << Integer.SIZE | links[i];
+    }
+    LongArrays.radixSort(keys);
+    filter =
+        new long
+            [Math.min(1 << FILTER_BITS, Integer.highestOneBit(links.length | 1) * 2) / Long.SIZE
+                + 1];
     for (int from = 0, to = 0; from < keys.length; from = to) {
       long side = keys[from] >>> Integer.SIZE;
       while (to < keys.length && keys[to] >>> Integer.SIZE == side) to++;
       if (to - from >= FEWEST_LINKS && to - from <= MOST_LINKS) {
+        filter[wordOf(side)] |= 1L << side;
         linksBySide.put(side, Arrays.stream(keys, from, to).mapToInt(key -> (int) key).toArray());
       }
     }
@@ -43,12 +53,17 @@ final class Fans {
     return 2L * account + (isIncoming ? 1 : 0);
   }
 
+  private int wordOf(long side) {
+    return (int) Math.unsignedMultiplyHigh((side >>> 6) * 0x9e3779b97f4a7c15L, filter.length);
+  }
+
   boolean include(int inner) {
     return fits(inner, side(pool.account(inner), false))
         || fits(inner, side(pool.other(inner), true));
   }
 
   private boolean fits(int inner, long side) {
+    if ((filter[wordOf(side)] >>> side & 1) == 0) return false;
     int[] links = linksBySide.get(side);
     return links != null
         && Arrays.stream(links).filter(link -> areAlike(inner, link)).count() >= FEWEST_LINKS;

@@ -1,12 +1,11 @@
 package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -39,20 +38,42 @@ final class LinkNames {
   private final Pool pool;
   private final Directory directory;
   private final IntArrayList links = new IntArrayList();
+  private long[] identities = {};
+
+  /** The chosen links' names, ascending. */
+  private long[] chosen = {};
+
+  private int ownRange;
 
   LinkNames(Pool pool, Directory directory) {
     this.pool = pool;
     this.directory = directory;
   }
 
-  /** A hash that both banks of a link between two compute alike. */
-  static long identity(Pool pool, Directory directory, int link) {
-    boolean isIncoming = pool.isIncoming(link);
-    int payer = isIncoming ? pool.other(link) : directory.tag(pool.account(link));
-    int payee = directory.tag(isIncoming ? pool.account(link) : pool.other(link));
-    // Ids are unique only within a bank.
-    int way = isIncoming == (pool.peer(link) < directory.bank()) ? 1 : 0;
-    return identity(pool.date(link), way, payer, payee);
+  /**
+   * For each link between two banks, a hash that both compute alike. In short loops the cache's
+   * misses overlap.
+   */
+  static long[] identities(Pool pool, Directory directory, int[] links) {
+    int[] near = new int[links.length];
+    int[] far = new int[links.length];
+    for (int i = 0; i < links.length; i++) near[i] = pool.account(links[i]);
+    for (int i = 0; i < links.length; i++) {
+      far[i] = pool.other(links[i]) & pool.way(links[i]) - 2 >> 31;
+    }
+    for (int i = 0; i < links.length; i++) near[i] = directory.tag(near[i]);
+    for (int i = 0; i < links.length; i++) far[i] = directory.tag(far[i]);
+    long[] identities = new long[links.length];
+    for (int i = 0; i < links.length; i++) {
+      int link = links[i];
+      int isIncoming = pool.way(link) / 2;
+      int payer = pool.other(link) & -isIncoming | near[i] & isIncoming - 1;
+      int payee = near[i] & -isIncoming | far[i] & isIncoming - 1;
+      // Ids are unique only within a bank.
+      int way = 1 ^ isIncoming ^ pool.peer(link) - directory.bank() >>> 31;
+      identities[i] = identity(pool.date(link), way, payer, payee);
+    }
+    return identities;
   }
 
   /** {@code way} is 1 if the payer's bank comes first in the round. Accounts are their tags. */
@@ -67,33 +88,42 @@ final class LinkNames {
   void clear() {
     links.clear();
     links.trim();
+    identities = new long[0];
+    chosen = identities;
   }
 
-  private long nameOf(int link, int range) {
-    long identity = identity(pool, directory, link);
+  private static long nameOf(long identity, int range) {
     return Math.unsignedMultiplyHigh(identity, range) << TAIL_BITS
         | identity >>> TAIL_AT & TAIL_MASK;
   }
 
-  /** Names those that are in a set, and returns them in that order. */
-  IntList write(SymbolWriter out, BitSet some) {
-    int range = (int) Math.min(2 * Long.highestOneBit(HEADS_A_LINK * links.size()), 1 << 30);
-    int[] named = some.isEmpty() ? new int[0] : links.intStream().filter(some::get).toArray();
-    long[] names = new long[named.length];
-    Arrays.setAll(names, i -> nameOf(named[i], range));
-    int[] order = IntStream.range(0, named.length).toArray();
-    LongArrays.radixSortIndirect(order, names, true);
-    out.put(COUNT, range);
-    out.put(COUNT, named.length);
-    int lastHead = 0;
-    for (int i = 0; i < order.length; i++) {
-      int head = (int) (names[order[i]] >>> TAIL_BITS);
-      out.put(GAP, head - lastHead);
-      out.put(TAIL, (int) names[order[i]] & TAIL_MASK);
-      lastHead = head;
-      order[i] = named[order[i]];
+  /** Names those that are in a set, and returns them in that order. It comes before all else. */
+  int[] choose(BitSet some) {
+    int[] all = links.toIntArray();
+    identities = identities(pool, directory, all);
+    ownRange = (int) Math.min(2 * Long.highestOneBit(HEADS_A_LINK * all.length), 1 << 30);
+    int[] places = Indices.where(all.length, place -> some.get(all[place]));
+    chosen = new long[places.length];
+    long[] named = new long[places.length];
+    for (int i = 0; i < places.length; i++) {
+      chosen[i] = nameOf(identities[places[i]], ownRange);
+      named[i] = all[places[i]];
     }
-    return IntArrayList.wrap(order);
+    LongArrays.radixSort(chosen, named);
+    Arrays.setAll(places, i -> (int) named[i]);
+    return places;
+  }
+
+  void write(SymbolWriter out) {
+    out.put(COUNT, ownRange);
+    out.put(COUNT, chosen.length);
+    int lastHead = 0;
+    for (long name : chosen) {
+      int head = (int) (name >>> TAIL_BITS);
+      out.put(GAP, head - lastHead);
+      out.put(TAIL, (int) name & TAIL_MASK);
+      lastHead = head;
+    }
   }
 
   /** The link with each of the peer's names, or a negative number. */
@@ -121,9 +151,11 @@ final class LinkNames {
     }
     for (int i = 1; i < firstOf.length; i++) firstOf[i] += firstOf[i - 1];
     long[] own = new long[links.size()];
-    for (int i = 0; i < own.length; i++) own[i] = nameOf(links.getInt(i), range);
+    for (int i = 0; i < own.length; i++) own[i] = nameOf(identities[i], range);
+    int[] firsts = new int[own.length];
+    for (int i = 0; i < own.length; i++) firsts[i] = firstOf[(int) (own[i] >>> shift)];
     for (int i = 0; i < own.length; i++) {
-      int place = firstOf[(int) (own[i] >>> shift)];
+      int place = firsts[i];
       while (names[place] < own[i]) place++;
       if (names[place] == own[i])
         found[place] = found[place] == NO_LINK ? links.getInt(i) : TWO_LINKS;

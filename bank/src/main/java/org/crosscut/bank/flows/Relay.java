@@ -1,5 +1,6 @@
 package org.crosscut.bank.flows;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.crosscut.base.Indices;
@@ -92,17 +93,28 @@ final class Relay {
   }
 
   private void write(SymbolWriter out, int context, int peer) {
-    int[] links = live.with(peer);
-    int first = 0;
-    while (first < links.length && at(live.nearEnd(links[first])) == 0) first++;
-    out.put(HAS_ANY, first < links.length ? 1 : 0);
-    if (first == links.length) return;
-    for (int link : links) out.put(context, at(live.nearEnd(link)));
+    int[] ends = nearEnds(peer);
+    int[] told = new int[ends.length];
+    for (int i = 0; i < ends.length; i++) told[i] = at(ends[i]);
+    boolean hasAny = Arrays.stream(told).anyMatch(some -> some > 0);
+    out.put(HAS_ANY, hasAny ? 1 : 0);
+    if (hasAny) for (int some : told) out.put(context, some);
   }
 
   private void read(SymbolReader in, int context, int peer) {
     if (in.get(HAS_ANY) == 0) return;
-    for (int link : live.with(peer)) points[live.nearEnd(link) ^ 1] = (byte) in.get(context);
+    int[] ends = nearEnds(peer);
+    byte[] heard = new byte[ends.length];
+    for (int i = 0; i < ends.length; i++) heard[i] = (byte) in.get(context);
+    for (int i = 0; i < ends.length; i++) points[ends[i] ^ 1] = heard[i];
+  }
+
+  /** In short loops, here and in the callers, the cache's misses overlap. */
+  private int[] nearEnds(int peer) {
+    int[] links = live.with(peer);
+    int[] ends = new int[links.length];
+    for (int i = 0; i < ends.length; i++) ends[i] = live.nearEnd(links[i]);
+    return ends;
   }
 
   Joints joints() {

@@ -3,9 +3,9 @@ package org.crosscut.bank.flows;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +15,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.protocol.flows.FlowLinks;
 import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.wire.SymbolReader;
@@ -33,6 +34,7 @@ import org.crosscut.spectral.components.DisjointSets;
 final class Submission {
   private static final int SALT = SymbolWriter.ASCENDING_CONTEXTS;
   private static final int CHECK = SALT + 1;
+  private static final int GRAIN = 1 << 16;
   static final int CHECK_MASK = (1 << 24) - 1;
 
   /** A live link of a list, and whether this bank has the payment that its payer's bank means. */
@@ -45,8 +47,6 @@ final class Submission {
 
   /** By list and then by {@link FlowLinks#lane}. */
   private final List<List<List<Entry>>> lanes;
-
-  private final IntArrayList submitted = new IntArrayList();
 
   Submission(int banks, Directory directory, List<Relay> lists, LongUnaryOperator scrambler) {
     this.pool = lists.getFirst().live().pool();
@@ -63,14 +63,13 @@ final class Submission {
   byte[] agree(Quotas quotas, Peers peers) {
     int left = quotas.submitted() - quotas.main();
     List<BitSet> chosen =
-        List.of(
-            lists.get(FlowList.MAIN.ordinal()).choose(quotas.main()),
-            lists.get(FlowList.BUSY.ordinal()).choose(left));
+        Parallel.map(
+            lists.size(),
+            list -> lists.get(list).choose(list == FlowList.MAIN.ordinal() ? quotas.main() : left));
     peers.swap("flow-chosen", (out, peer) -> tell(out, peer, chosen), this::hear);
     tell(new SymbolWriter(), directory.bank(), chosen);
     Int2IntMap pseudonyms = pseudonyms();
-    List<FlowLinks> upload = new ArrayList<>();
-    for (int list = 0; list < lists.size(); list++) upload.add(upload(list, pseudonyms));
+    List<FlowLinks> upload = Parallel.map(lists.size(), list -> upload(list, pseudonyms));
     return FlowLinks.encode(upload, directory.bank());
   }
 
@@ -85,10 +84,8 @@ final class Submission {
       int[] places = Indices.where(shared.length, place -> isChosen.get(shared[place]));
       out.putSet(0, places, shared.length);
       List<Entry> lane = lanes.get(list).get(FlowLinks.lane(peer, false));
-      for (int place : places) {
-        out.put(CHECK, check(list, shared[place]));
-        lane.add(new Entry(shared[place], true));
-      }
+      for (int check : checks(list, shared, places)) out.put(CHECK, check);
+      for (int place : places) lane.add(new Entry(shared[place], true));
       Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
     }
     out.putSet(0, new int[0], sharedOnMain(peer));
@@ -104,36 +101,40 @@ final class Submission {
     for (int list = 0; list < lists.size(); list++) {
       int[] shared = lists.get(list).live().with(peer);
       List<Entry> lane = lanes.get(list).get(FlowLinks.lane(peer, true));
-      for (int place : in.getSet(0, shared.length)) {
-        lane.add(new Entry(shared[place], in.get(CHECK) == check(list, shared[place])));
+      int[] places = in.getSet(0, shared.length);
+      int[] checks = checks(list, shared, places);
+      for (int i = 0; i < places.length; i++) {
+        lane.add(new Entry(shared[places[i]], in.get(CHECK) == checks[i]));
       }
       Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
     }
     var _ = in.getSet(0, sharedOnMain(peer));
   }
 
-  private int check(int list, int live) {
-    return (int) LinkNames.identity(pool, directory, lists.get(list).live().link(live))
-        & CHECK_MASK;
+  private int[] checks(int list, int[] shared, int[] places) {
+    LiveLinks live = lists.get(list).live();
+    int[] links = Arrays.stream(places).map(place -> live.link(shared[place])).toArray();
+    return Arrays.stream(LinkNames.identities(pool, directory, links))
+        .mapToInt(identity -> (int) identity & CHECK_MASK)
+        .toArray();
   }
 
   /** Numbers the accounts at this bank's ends, in the order of the round's key. */
   private Int2IntMap pseudonyms() {
-    IntSet seen = new IntOpenHashSet();
-    for (int list = 0; list < lists.size(); list++) {
-      for (List<Entry> lane : lanes.get(list)) {
-        for (Entry entry : lane) {
-          int link = lists.get(list).live().link(entry.live);
-          seen.add(pool.account(link));
-          if (pool.isInner(link)) seen.add(pool.other(link));
-        }
-      }
+    BitSet seen = new BitSet();
+    for (int link : links()) {
+      seen.set(pool.account(link));
+      if (pool.isInner(link)) seen.set(pool.other(link));
     }
-    long[] order =
-        seen.intStream()
-            .mapToLong(a -> scrambler.applyAsLong(a) << Integer.SIZE | a)
-            .sorted()
-            .toArray();
+    long[] order = seen.stream().asLongStream().toArray();
+    Parallel.forRange(
+        order.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++)
+            order[i] |= scrambler.applyAsLong(order[i]) << Integer.SIZE;
+        });
+    LongArrays.radixSort(order);
     Int2IntMap pseudonyms = new Int2IntOpenHashMap(order.length);
     for (long keyed : order) pseudonyms.put((int) keyed, pseudonyms.size());
     return pseudonyms;
@@ -150,7 +151,7 @@ final class Submission {
         int far = pool.isInner(link) ? pseudonyms.get(pool.other(link)) : FlowLinks.NOBODY;
         boolean isIncoming = pool.isIncoming(link);
         if (entry.isSame) placeOfLive.put(entry.live, links.size());
-        submitted.add(link);
+
         links.add(
             new FlowLinks.Link(
                 lane,
@@ -166,44 +167,58 @@ final class Submission {
    * At each account, the strongest joints that connect its ends. Their ends' order says nothing.
    */
   private List<FlowLinks.Joint> forest(Relay relay, Int2IntMap placeOfLive, int links) {
-    record Ranked(int strength, int oneEnd, int otherEnd, int score, boolean isPassedOn) {}
+
     LiveLinks live = relay.live();
     BitSet included = new BitSet();
     placeOfLive.keySet().intStream().forEach(included::set);
     Joints joints = relay.joints().forHub(included);
     DisjointSets trees = new DisjointSets(2 * links);
+    return Parallel.map(Joints.PARTS, part -> forest(joints, part, live, placeOfLive, trees))
+        .stream()
+        .flatMap(List::stream)
+        .sorted(
+            Comparator.comparingInt(FlowLinks.Joint::first)
+                .thenComparingInt(FlowLinks.Joint::second))
+        .toList();
+  }
+
+  /** No end is in two parts, so their trees do not meet. */
+  private static List<FlowLinks.Joint> forest(
+      Joints joints, int part, LiveLinks live, Int2IntMap placeOfLive, DisjointSets trees) {
+    record Ranked(int strength, int oneEnd, int otherEnd, int score, boolean isPassedOn) {}
     List<FlowLinks.Joint> kept = new ArrayList<>();
-    for (int part = 0; part < Joints.PARTS; part++) {
-      List<Ranked> all = new ArrayList<>();
-      joints.forEach(
-          part,
-          (one, other, score, isPassedOn) ->
-              all.add(
-                  new Ranked(
-                      FlowLinks.strength(score, live.weight(one / 2), live.weight(other / 2)),
-                      2 * placeOfLive.get(one / 2) + one % 2,
-                      2 * placeOfLive.get(other / 2) + other % 2,
-                      score,
-                      isPassedOn)));
-      all.sort(Comparator.comparingInt(ranked -> -ranked.strength));
-      for (Ranked joint : all) {
-        if (trees.find(joint.oneEnd) == trees.find(joint.otherEnd)) continue;
-        trees.union(joint.oneEnd, joint.otherEnd);
-        kept.add(
-            new FlowLinks.Joint(
-                Math.min(joint.oneEnd, joint.otherEnd) / 2,
-                Math.max(joint.oneEnd, joint.otherEnd) / 2,
-                joint.score,
-                joint.isPassedOn));
-      }
+    List<Ranked> all = new ArrayList<>();
+    joints.forEach(
+        part,
+        (one, other, score, isPassedOn) ->
+            all.add(
+                new Ranked(
+                    FlowLinks.strength(score, live.weight(one / 2), live.weight(other / 2)),
+                    2 * placeOfLive.get(one / 2) + one % 2,
+                    2 * placeOfLive.get(other / 2) + other % 2,
+                    score,
+                    isPassedOn)));
+    all.sort(Comparator.comparingInt(ranked -> -ranked.strength));
+    for (Ranked joint : all) {
+      if (trees.find(joint.oneEnd) == trees.find(joint.otherEnd)) continue;
+      trees.union(joint.oneEnd, joint.otherEnd);
+      kept.add(
+          new FlowLinks.Joint(
+              Math.min(joint.oneEnd, joint.otherEnd) / 2,
+              Math.max(joint.oneEnd, joint.otherEnd) / 2,
+              joint.score,
+              joint.isPassedOn));
     }
-    kept.sort(
-        Comparator.comparingInt(FlowLinks.Joint::first).thenComparingInt(FlowLinks.Joint::second));
     return kept;
   }
 
   /** By their places in the upload, the links' numbers in the pool. */
   int[] links() {
-    return submitted.toIntArray();
+    IntArrayList links = new IntArrayList();
+    for (int list = 0; list < lists.size(); list++) {
+      LiveLinks live = lists.get(list).live();
+      lanes.get(list).forEach(lane -> lane.forEach(entry -> links.add(live.link(entry.live))));
+    }
+    return links.toIntArray();
   }
 }

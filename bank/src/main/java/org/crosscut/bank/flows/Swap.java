@@ -36,7 +36,7 @@ final class Swap {
   private final List<BitSet> picked;
   private final List<Talk> talks;
 
-  /** {@code picked} is by list. */
+  /** Does all that needs no peer. {@code picked} is by list. */
   Swap(int banks, Pool pool, Directory directory, Halves halves, List<BitSet> picked) {
     this.pool = pool;
     this.directory = directory;
@@ -48,6 +48,9 @@ final class Swap {
         if (!pool.isInner(link)) talks.get(pool.peer(link)).links.add(link);
       }
     }
+    BitSet onAnyList = new BitSet();
+    picked.forEach(onAnyList::or);
+    Parallel.forEach(banks, peer -> talks.get(peer).choose(onAnyList));
   }
 
   /** The peers of the picked links or, if those are too many, of the best. */
@@ -75,11 +78,9 @@ final class Swap {
 
   /** By list. */
   List<LiveLinks> run(Peers peers) {
-    BitSet onAnyList = new BitSet();
-    picked.forEach(onAnyList::or);
     peers.swap(
         "flow-names",
-        (out, peer) -> talks.get(peer).name(out, onAnyList),
+        (out, peer) -> talks.get(peer).name(out),
         (in, peer) -> talks.get(peer).match(in));
     peers.swap(
         "flow-halves",
@@ -107,15 +108,43 @@ final class Swap {
     LongArrayList entries = new LongArrayList();
     for (int link = from; link < to; link++) {
       if (!halves.admits(list, link) || !pool.isInner(link)) continue;
-      if (fans.include(link)) entries.add(entry(list, link, halves.inside()[list]));
-      else if (picked.get(list).get(link)) entries.add(entry(list, link, 0));
+      int points = halves.points(list, link);
+      if (fans.include(link)) entries.add(entry(list, link, points + halves.inside()[list]));
+      else if (picked.get(list).get(link)) entries.add(entry(list, link, points));
     }
     return entries;
   }
 
-  private long entry(int list, int link, int otherHalf) {
+  private static long entry(int list, int link, int bothHalves) {
     int cost = Scoring.points(Scoring.LISTS.get(list).cost());
-    return LiveLinks.entry(link, halves.points(list, link) + otherHalf - cost);
+    return LiveLinks.entry(link, bothHalves - cost);
+  }
+
+  /**
+   * By list, this bank's halves of some links; {@link Halves#LEFT_OUT} for a negative number. They
+   * are looked up ahead, since a coder would wait for each miss of the cache in turn.
+   */
+  private byte[][] halvesOf(int[] links) {
+    byte[][] found = new byte[picked.size()][links.length];
+    for (int list = 0; list < found.length; list++) {
+      byte[] all = halves.byList()[list];
+      byte[] some = found[list];
+      for (int i = 0; i < links.length; i++) some[i] = all[links[i] & ~(links[i] >> 31)];
+      for (int i = 0; i < links.length; i++) if (links[i] < 0) some[i] = Halves.LEFT_OUT;
+    }
+    return found;
+  }
+
+  /** Leaves out the halves of the links that are picked, or else those of the others. */
+  private byte[][] leaveOutInPlace(byte[][] halvesOfLinks, int[] links, boolean ofPicked) {
+    for (int list = 0; list < halvesOfLinks.length; list++) {
+      BitSet isPicked = picked.get(list);
+      byte[] some = halvesOfLinks[list];
+      for (int i = 0; i < links.length; i++) {
+        some[i] = isPicked.get(Math.max(0, links[i])) == ofPicked ? Halves.LEFT_OUT : some[i];
+      }
+    }
+    return halvesOfLinks;
   }
 
   private static void putHalf(SymbolWriter out, int list, int half) {
@@ -133,7 +162,10 @@ final class Swap {
     private final LinkNames links = new LinkNames(pool, directory);
 
     /** The links that this bank has named, in order. */
-    private final IntArrayList named = new IntArrayList();
+    private int[] named = {};
+
+    /** By list, its halves of those, where it has picked them. */
+    private byte[][] given = {};
 
     /** For each half that the peer has given, its list and the answer. */
     private final IntArrayList answers = new IntArrayList();
@@ -150,28 +182,33 @@ final class Swap {
       return Stream.generate(LongArrayList::new).limit(Scoring.LISTS.size()).toList();
     }
 
-    void name(SymbolWriter out, BitSet onAnyList) {
-      named.addAll(links.write(out, onAnyList));
-      for (int i = 0; i < named.size(); i++) {
-        int link = named.getInt(i);
-        for (int list = 0; list < picked.size(); list++) {
-          putHalf(out, list, picked.get(list).get(link) ? halves.points(list, link) : NO_HALF);
+    void choose(BitSet onAnyList) {
+      named = links.choose(onAnyList);
+      given = leaveOutInPlace(halvesOf(named), named, false);
+    }
+
+    void name(SymbolWriter out) {
+      links.write(out);
+      for (int i = 0; i < named.length; i++) {
+        for (int list = 0; list < given.length; list++) {
+          putHalf(out, list, given[list][i] == Halves.LEFT_OUT ? NO_HALF : given[list][i]);
         }
       }
     }
 
     void match(SymbolReader in) {
-      for (int link : links.read(in)) {
-        for (int list = 0; list < picked.size(); list++) {
+      int[] found = links.read(in);
+      byte[][] own = halvesOf(found);
+      // If both have named a link, only the lower bank's name is answered.
+      if (directory.bank() < peer) own = leaveOutInPlace(own, found, true);
+      for (int i = 0; i < found.length; i++) {
+        for (int list = 0; list < own.length; list++) {
           int half = getHalf(in, list);
           if (half == NO_HALF) continue;
-          // If both have named a link, only the lower bank's name is answered.
-          boolean isTaken =
-              link >= 0
-                  && halves.admits(list, link)
-                  && !(directory.bank() < peer && picked.get(list).get(link));
+          boolean isTaken = own[list][i] != Halves.LEFT_OUT;
+          if (isTaken) askedThere.get(list).add(entry(list, found[i], own[list][i] + half));
           answers.add(list);
-          answers.add(isTaken ? accept(askedThere, list, link, half) : NO_HALF);
+          answers.add(isTaken ? own[list][i] : NO_HALF);
         }
       }
       links.clear();
@@ -183,19 +220,13 @@ final class Swap {
     }
 
     void hear(SymbolReader in) {
-      for (int i = 0; i < named.size(); i++) {
-        int link = named.getInt(i);
-        for (int list = 0; list < picked.size(); list++) {
-          int half = picked.get(list).get(link) ? getHalf(in, list) : NO_HALF;
-          if (half != NO_HALF) accept(askedHere, list, link, half);
+      for (int i = 0; i < named.length; i++) {
+        for (int list = 0; list < given.length; list++) {
+          int half = given[list][i] == Halves.LEFT_OUT ? NO_HALF : getHalf(in, list);
+          if (half != NO_HALF)
+            askedHere.get(list).add(entry(list, named[i], given[list][i] + half));
         }
       }
-    }
-
-    /** Makes the link live, and returns this bank's points for it. */
-    int accept(List<LongArrayList> into, int list, int link, int otherHalf) {
-      into.get(list).add(entry(list, link, otherHalf));
-      return halves.points(list, link);
     }
 
     /** In the same order at both banks. */

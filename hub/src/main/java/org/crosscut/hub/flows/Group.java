@@ -1,6 +1,8 @@
 package org.crosscut.hub.flows;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,7 +26,7 @@ final class Group {
   private static final int MOST_BANKS = 4;
 
   private final LinkGraph graph;
-  private final Map<Long, Integer> accounts = new LinkedHashMap<>();
+  private final Long2IntMap accounts = new Long2IntLinkedOpenHashMap();
 
   /** Each with its first link. */
   private final Map<Pair, Integer> pairs = new LinkedHashMap<>();
@@ -52,7 +54,8 @@ final class Group {
 
   private int add(long account) {
     banks.set(LinkGraph.bankOf(account));
-    return accounts.computeIfAbsent(account, _ -> accounts.size());
+    accounts.putIfAbsent(account, accounts.size());
+    return accounts.get(account);
   }
 
   int points() {
