@@ -16,13 +16,14 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | [Round control](round-control.md) | The state machines that take a round from request to publication |
 | [The engine](engine.md) | That a node computes in a child process |
 | [Pairs on disk](pairs-on-disk.md) | How a bank holds its graph in tiles |
-| [A bank's round from disk](streamed-bank.md) | How it gets from its ledger to those tiles |
+| [The divided bank](divided-bank.md) | How three voters share a round |
+| [The standing graph](standing-graph.md) | How those tiles are ready before it, and get [the ledger's tail](ledger-tail.md) |
 | [Edges between banks](boundary-bound.md) | How they are sampled within ε |
 | [Local repairs](local-repairs.md) | How a sample's faults are mended in place, and [sent as a patch](patches.md) |
 | [One objective](one-objective.md) | What the hub's solver seeks |
+| [The hub under the uploads](hub-under-uploads.md) | The order of a sample on the link |
+| [Traces](traces.md) | How banks follow money without pooling |
 | [Upgrades by levels](levels.md) | How two releases work together |
-
-[A bank's round on three voters](divided-bank.md) is chosen, and not yet built.
 
 ## Abandoned
 
@@ -32,6 +33,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | [Landmarks of loads](loads-and-misreads.md), [excerpts and overlaps](excerpts.md) | [Counting by name](counting-by-name.md) |
 | The choice among aggregates in [multilevel](multilevel.md), [spare labels](spare-labels.md) and [small graphs](small-graphs.md) | [One objective](one-objective.md) |
 | Early pairs and layers in [a sample that only grows](growing-sample.md) | [A streamed sample](streamed-sample.md) |
+| Banks' teams in [a round from disk](streamed-bank.md), and [kept blocks](kept-blocks.md) | [The divided bank](divided-bank.md) |
 | Ratis, in [the log](log.md) | [The log's own core](own-core.md) |
 
 ## The rest, by subject
@@ -42,10 +44,10 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | Input | [Declared meaning](declared-meaning.md), [loading files](loading-files.md), [the cost of a load](cost-of-a-load.md), [Kafka](kafka.md), [ISO 20022 and parts](messages-and-parts.md) |
 | Steering a round | [Keeping a failure in its site](failure-in-its-site.md), [ending every round](ending-rounds.md), [teams](teams.md), [outliving a leader](outliving-a-leader.md), [the timeline](timeline.md), [refusing without a log](refusing-without-a-log.md), [voters and workers](workers.md) |
 | Links | [The transport](transport.md), [sessions](sessions.md), [many banks](many-banks.md), [full links](full-links.md), [porters](porters.md), [the order of messages](messages.md), [their encoding](encoding.md) |
-| A bank's round | [Its work](bank-round.md), [cheaper](cheaper-share.md), [reading the ledger](reading-the-ledger.md), [spare memory](spare-memory.md), [ghosts](ghosts.md), [blocks](blocks.md), [the halo](halo-order.md), [names by slice](names-by-slice.md), [streamed names](streamed-names.md), [crossing traffic](crossing-traffic.md), [kept blocks](kept-blocks.md), [its start](start-of-a-round.md), [strips](strips.md) |
-| The sparsifier | [Its design](sparsifier.md), [its cost](sparsifier-cost.md), [a streamed sample](streamed-sample.md), [ripples](ripples.md), [a busy link](busy-link.md), [small communities](small-communities.md), [weak cuts and the measurement, streamed](streamed-cuts.md), [the sampler in columns](sampler-in-columns.md), [the upload under the sampler](upload-under-the-sampler.md), [cores](cores.md) |
-| The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the full size on 32 machines](thirty-two-machines.md), [smaller graphs beside 0.4](beside-the-last-release.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [refinement](refinement.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md), [a clear solve in three passes](three-passes.md), [cheap doubt](cheap-doubt.md), [the close](the-close.md) |
-| Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md), [notes as a list](notes-are-a-list.md) |
+| A bank's round | [Its work](bank-round.md), [cheaper](cheaper-share.md), [reading the ledger](reading-the-ledger.md), [spare memory](spare-memory.md), [ghosts](ghosts.md), [blocks](blocks.md), [the halo](halo-order.md), [names by slice](names-by-slice.md), [streamed names](streamed-names.md), [crossing traffic](crossing-traffic.md), [names, and rows at coding](speaker.md), [its close](bank-close.md), [its start](start-of-a-round.md), [strips](strips.md) |
+| The sparsifier | [Its design](sparsifier.md), [its cost](sparsifier-cost.md), [a streamed sample](streamed-sample.md), [ripples](ripples.md), [a busy link](busy-link.md), [small communities](small-communities.md), [weak cuts and the measurement, streamed](streamed-cuts.md), [the sampler in columns](sampler-in-columns.md), [the upload under the sampler](upload-under-the-sampler.md), [cores](cores.md), [two ranges](ranges.md) |
+| The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the full size on 32 machines](thirty-two-machines.md), [smaller graphs beside 0.4](beside-the-last-release.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [refinement](refinement.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md), [a clear solve in three passes](three-passes.md), [cheap doubt](cheap-doubt.md), [the close](the-close.md), [a clear solve after the last page](fast-solve.md) |
+| Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md), [notes as a list](notes-are-a-list.md), [recent payments](recent-payments.md), [which payments a trace follows](trace-rule.md) |
 | Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [backups](backups.md), [the audit log](audit-log.md), [Kubernetes](kubernetes.md) |
 | Testing | [Tests in lanes](tests-in-lanes.md), [hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md), [an outside record](an-outside-record.md) |
 | Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [small batches](small-batches.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [earlier releases' figures](earlier-figures.md) |

@@ -150,6 +150,12 @@ The table of labels cost that bank 2.6 CPU seconds in a first round, and was lef
 **The hub's join** took 25 s on one thread in a round at full size, while every site waited. It now decodes three banks at once, grows both lists' forests side by side, and makes groups and pictures on all cores.
 On 4 million made-up links it sent the same bytes, for 21 CPU seconds against 23. That machine was too crowded to show a gain in time. Over half of the work is making groups, which are boxed maps.
 
+### After the banks have met
+
+On 32 machines the search still took 52 s from the meeting to its end, for 45 CPU seconds a bank and 23 at the hub. A sound bank's stack samples showed mostly one thread, whose coder waited for each miss of the cache in turn.
+A bank now names its links while it waits for the slowest. Halves, tags and supports are looked up in flat loops ahead of the coders, a filter spares nearly all inner links the map of fans, and the upload is made on all cores (85c7c141).
+The bytes are the same. These changes were not timed apart, and only [whole rounds](where-the-time-goes.md) show them.
+
 ## Details that the manual leaves out
 
 - **Watches.** Like payments that add up to over three times the amount count as its split, and come last, only if the account has other such amounts that explain the rest. Otherwise, or with over 16 on one day, they are a payday, and not shown.

@@ -450,3 +450,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 ## Bugs of release 0.6
 
 - [Pages that were true and misled](pages-that-left-things-out.md)
+
+## Since release 0.6
+
+- [A row of negative length](a-negative-row.md)
