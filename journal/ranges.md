@@ -78,6 +78,7 @@ One range in a first round at full size (96ec38b1), from its profile. The engine
 | Coding the rest; measurement | 5; 16 |
 
 **The aim for that way was 15 s, and is missed.** The first pairs fill the link for about 13 s, and the next came 17 s after them.
+In the warm round that followed, the median range had its tiles at second 9, its resistances at 29, and its fit at 66. It had the use of 2.0 to 2.6 cores, since the node, the tunnel and the feed share its machine.
 
 ## What did not help
 
@@ -86,6 +87,7 @@ One range in a first round at full size (96ec38b1), from its profile. The engine
 | The rows of a net in the order of their lengths, so that no branch is missed | No gain. Without the loop that touches the neighbours first, the filter took twice as long. |
 | Potentials that average all neighbours seen so far, in place of one parent. Any unit flow bounds the resistance. | Five steps then do about what six did: 294,000 nodes for 268,000. The averaging costs about that step. |
 | A least rate of 7 local resistances, for 7.5 | 2.7% fewer edges, with errors of 0.42 to 0.44. At 6.5 the typical row is noisy enough to start the wide search, and **the sampler takes ten times as long**. At 7.5 it is a tenth below that threshold. |
+| A vertex's running degree in one word, and a price's two sums side by side | No gain that four runs could show |
 | One account stands for the largest component when outliers are joined | No gain |
 | Sure pairs, before the rates | Not built. The last pages wait for the fit and not for the link, so that would have to be quicker first. They also add 3.6% to the bytes. |
 | Only the ghosts near the border travel | Not built. About 100 MB a range, or half a second, and a survivor would have to work out the rest. |
