@@ -53,6 +53,8 @@ Now both ends greet. `ExchangeTest` has that deafness among its faults, and runs
 
 The first design had the same receipt from a bank that takes no part, to hide that. It would then be told of suspects for nothing, and no trace could say where it ended. Now the receipt says so, and notices stay at home.
 
+After a round's commit, banks open no sessions with each other until the hub ends it. So a leader that was elected then, with the hub down, stopped its traces. It now opens them once the hub has been silent for 13 s.
+
 ## Traffic
 
 A notice takes 40 to 50 bytes, and with a parcel and receipt of its own about 160. What leaves during a round is metered like all else. What leaves between rounds is logged, and the next count begins with it.

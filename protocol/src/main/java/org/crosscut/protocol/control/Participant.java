@@ -65,6 +65,7 @@ public final class Participant implements Decider<BankState> {
   private @Nullable String lackedOutcome;
   private @Nullable Currency currency;
   private @Nullable Witness witness;
+  private boolean hubIsOut;
   private long loggedMillis;
   private long obeyedEpoch;
   private Fence calledFor = Fence.NONE;
@@ -182,6 +183,7 @@ public final class Participant implements Decider<BankState> {
   @Override
   public void step(BankState state, long nowMillis) {
     follow(state, nowMillis);
+    hubIsOut = hearing.silentMillis(HUB, nowMillis) > Timing.OUTAGE_MILLIS;
     if (!circle.has(bank)) {
       withdraw(state, nowMillis);
       return;
@@ -257,13 +259,17 @@ public final class Participant implements Decider<BankState> {
   /**
    * After the commit nothing can refuse a round for its bytes, and no bank needs another. A leader
    * that finds labels prepared cannot yet know that there was no commit, and has nothing to send.
+   * But traces do not wait for a hub that is out, and the budget keeps room for a new leader.
    */
   @Override
   public boolean admitsBanks(BankState state) {
     boolean mayBeCommitted =
         state.publishing() || (state.prepared() != null && state.tenure() != tenure);
     // One that has left opens no session, and must still hear a hub that does not know it.
-    return !mayBeCommitted || !circle.has(bank) || (directive != null && directive.count() == null);
+    return !mayBeCommitted
+        || hubIsOut
+        || !circle.has(bank)
+        || (directive != null && directive.count() == null);
   }
 
   @Override

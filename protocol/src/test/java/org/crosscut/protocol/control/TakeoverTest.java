@@ -69,4 +69,22 @@ class TakeoverTest {
     world.time.runFor(5_000);
     assertTrue(decider.admitsBanks(publishing));
   }
+
+  /** Traces need no hub, so they must not wait for one that was lost while it published. */
+  @Test
+  void banksAreAdmittedAgainInAnOutageOfTheHub() {
+    Simulation world = new Simulation(1);
+    world.runCalmly();
+    world.hub.request();
+    SimulatedBank bank = world.banks.getFirst();
+    while (!bank.state.publishing()) world.time.runFor(1);
+    world.cutSince[world.hub.site] = world.time.now();
+    bank.loseLeader(0, 1_500);
+    world.time.runFor(Timing.MARKED_MILLIS);
+    assertFalse(bank.leaders.getLast().decider().admitsBanks(bank.state));
+
+    world.time.runFor(Timing.OUTAGE_MILLIS);
+    assertTrue(bank.state.publishing());
+    assertTrue(bank.leaders.getLast().decider().admitsBanks(bank.state));
+  }
 }
