@@ -39,8 +39,8 @@ public interface Courier {
   byte[] receive(int site, String topic);
 
   /**
-   * Says how many of the bank's accounts this rank has found to be vertices so far, of those that
-   * no other rank counts. Messages leave only as far as such counts raise the bound on traffic.
+   * Says how many of the bank's accounts this rank has found to be vertices so far. The highest
+   * count holds. Messages leave only as far as such counts raise the bound on traffic.
    */
   default void vouch(long vertices) {}
 

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,13 +50,12 @@ public record Aligner(
    * Waits for the peers.
    *
    * @param vertices the places in the bank's own roll that are in its share; it is added to
-   * @param mirrored gives, by peer, the places that its mirrors pay, ascending
+   * @param guesses by peer, the places that its mirrors pay, ascending; they are used up
    */
-  public Alignment run(BitSet vertices, Supplier<List<int[]>> mirrored, Outlook outlook) {
+  public Alignment run(BitSet vertices, List<int[]> guesses, Outlook outlook) {
     int firstAdded = names.ids();
     List<PayerSide> payers = offer();
     courier.vouch(vertices.cardinality());
-    List<int[]> guesses = new ArrayList<>(mirrored.get());
     List<Map<Slice, Tally>> offers = new ArrayList<>();
     fromPeers(courier, bank, rolls.size(), OFFER).forEach(offer -> offers.add(Tally.decode(offer)));
     offers.add(bank, Map.of());

@@ -46,7 +46,7 @@ public final class NameSource implements AutoCloseable {
   }
 
   /** Gives these the next ids. */
-  public synchronized void add(List<byte[]> names) {
+  synchronized void add(List<byte[]> names) {
     if (names.isEmpty()) return;
     if (added == null) added = new Spill();
     added.append(ByteBuffer.wrap(Segments.write(new ByteWriter(), names).toArray()));

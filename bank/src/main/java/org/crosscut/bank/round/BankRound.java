@@ -1,24 +1,25 @@
 package org.crosscut.bank.round;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.crosscut.bank.flows.FlowSearch;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.Shares;
-import org.crosscut.bank.round.names.Naming;
-import org.crosscut.base.Aborted;
-import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
-import org.crosscut.base.Thrown;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bank's round. Its <em>speaker</em> does all that needs hashes of names, and searches for flows.
- * One or two {@link Range}s do all that needs pairs. They meet at a {@link Shelf}.
+ * A bank's round. Its <em>speaker</em> searches for flows, and hands in the result. One or two
+ * {@link Range}s do all else.
  *
  * <p>What the bank sends follows from the cut, the brief and what it receives, however it is
  * seated. So any part can be run again, anywhere. A {@code Refusal} at any seat ends the round.
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record BankRound(
     RoundSpec spec, int bank, Brief brief, Courier courier, Voters voters, Progress progress) {
   private static final String RESULT = "result";
+  private static final int PIECE_BYTES = 1 << 20;
 
   public BankRound {
     spec.checkRunnable();
@@ -38,46 +40,26 @@ public record BankRound(
    */
   public BankResult runAlone(Shares.@Nullable Folder standing) {
     expectFlows();
-    HeapShelf shelf = new HeapShelf();
-    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    try (var _ = new Aside<>("speaker", () -> nameOrEnd(shelf, failure));
-        Range range = new Range(this, Team.SOLO, () -> false, shelf, standing)) {
-      range.upload();
+    try (Range range = new Range(this, Team.SOLO, () -> false, standing)) {
+      range.upload(true);
       try (FlowSearch flows = searchFlows()) {
         return range.step(range::conclude).orElseThrow().withFlows(flows.await());
       }
-    } catch (Aborted e) {
-      Thrown.rethrow(failure.get());
-      throw e;
     }
-  }
-
-  private boolean nameOrEnd(HeapShelf shelf, AtomicReference<@Nullable Throwable> failure) {
-    try {
-      naming(shelf).run(progress);
-    } catch (RuntimeException | Error e) {
-      failure.set(e);
-      shelf.end("the speaker has failed");
-    }
-    return true;
   }
 
   /** The speaker's seat. It is usually the leader's, whose clients are left a core. */
   public BankResult speak() {
     expectFlows();
-    Shelf shelf = new PostedShelf(courier);
     AtomicReference<@Nullable String> flowFile = new AtomicReference<>();
     Parallel.withAtMost(
         Parallel.threads() - 1,
         () -> {
-          // The ranges need the names long before the hub needs the flows.
-          Runnable aligning = naming(shelf).begin(progress);
           try (FlowSearch flows = searchFlows()) {
-            aligning.run();
             flowFile.set(flows.await());
           }
         });
-    return BankResult.decode(shelf.bytes(RESULT)).withFlows(flowFile.get());
+    return BankResult.decode(hearResult()).withFlows(flowFile.get());
   }
 
   /**
@@ -86,19 +68,31 @@ public record BankRound(
    * @param isDeserted whether the team has failed because the other range has left for good
    */
   public void runRange(Team ranges, BooleanSupplier isDeserted, Shares.@Nullable Folder standing) {
-    Shelf shelf = new PostedShelf(courier);
-    try (Range range = new Range(this, ranges, isDeserted, shelf, standing)) {
-      range.upload();
+    try (Range range = new Range(this, ranges, isDeserted, standing)) {
+      range.upload(false);
       var _ =
           range.step(share -> {
-            range.conclude(share).ifPresent(result -> shelf.put(RESULT, result.encode()));
+            range.conclude(share).ifPresent(result -> tellResult(result.encode()));
             return true;
           });
     }
   }
 
-  private Naming naming(Shelf shelf) {
-    return new Naming(spec, bank, brief, courier, voters, shelf);
+  /** Its length, and then its pieces. */
+  private void tellResult(byte[] result) {
+    courier.send(Courier.HOME, RESULT, new ByteWriter().writeVarInt(result.length).toArray());
+    for (int from = 0; from < result.length; from += PIECE_BYTES) {
+      byte[] piece = Arrays.copyOfRange(result, from, Math.min(result.length, from + PIECE_BYTES));
+      courier.send(Courier.HOME, RESULT + "#" + from / PIECE_BYTES, piece);
+    }
+  }
+
+  private byte[] hearResult() {
+    int length = new ByteReader(courier.receive(Courier.HOME, RESULT)).readVarInt();
+    return Packed.join(
+        IntStream.range(0, Math.ceilDiv(length, PIECE_BYTES))
+            .mapToObj(piece -> courier.receive(Courier.HOME, RESULT + "#" + piece))
+            .toArray(byte[][]::new));
   }
 
   private FlowSearch searchFlows() {

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round;
 
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -11,11 +10,10 @@ import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.Shares;
 import org.crosscut.bank.round.close.Closing;
+import org.crosscut.bank.round.names.Naming;
 import org.crosscut.bank.round.names.Numbers;
-import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
-import org.crosscut.base.Aside;
 import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.RoundSpec;
@@ -31,32 +29,35 @@ import org.slf4j.LoggerFactory;
 final class Range implements AutoCloseable {
   private final BankRound round;
   private final BooleanSupplier isDeserted;
-  private final Shelf shelf;
   private final Shares.@Nullable Folder standing;
   private Team team;
   private @Nullable Share share;
 
   /** It outlasts a share, since every team numbers the vertices alike. */
-  private @Nullable Aside<RowMap> hearing;
+  private final Naming naming;
 
-  private volatile @Nullable RowMap map;
-
-  Range(
-      BankRound round,
-      Team team,
-      BooleanSupplier isDeserted,
-      Shelf shelf,
-      Shares.@Nullable Folder standing) {
+  Range(BankRound round, Team team, BooleanSupplier isDeserted, Shares.@Nullable Folder standing) {
     this.round = round;
     this.team = team;
     this.isDeserted = isDeserted;
-    this.shelf = shelf;
     this.standing = standing;
+    this.naming =
+        new Naming(
+            round.spec(),
+            round.bank(),
+            round.brief(),
+            round.courier(),
+            round.voters(),
+            round.progress());
   }
 
-  /** The first two steps. */
-  void upload() {
-    Rates rates = step(this::rates);
+  /**
+   * The first two steps.
+   *
+   * @param alignsFirst frees the alignment's heap before the sampler's, and so waits for the peers
+   */
+  void upload(boolean alignsFirst) {
+    Rates rates = step(built -> rates(built, alignsFirst));
     var _ =
         step(built -> {
           Sparsifying.upload(built, rates, post(), round.progress());
@@ -64,13 +65,10 @@ final class Range implements AutoCloseable {
         });
   }
 
-  /**
-   * A speaker in this process is waited for, so that its heap is free before the sampler's peak.
-   */
-  private Rates rates(Share built) {
-    if (shelf instanceof HeapShelf) {
+  private Rates rates(Share built, boolean alignsFirst) {
+    if (alignsFirst) {
       round.progress().stage("align");
-      var _ = Objects.requireNonNull(hearing).await();
+      var _ = naming.map();
       SpareMemory.OF_PROCESS.reclaimHeap();
     }
     return Sparsifying.rates(built, round.brief().greeting(), post(), round.progress());
@@ -122,27 +120,13 @@ final class Range implements AutoCloseable {
         new LedgerSource(bank, spec.weights(), voters, voters::namePage),
         laidOut == null ? null : Layout.decode(laidOut.files(), voters::file),
         standing,
-        this::numbered,
+        (vertexOfId, live, pieceStarts, vertices) ->
+            naming.hear(new Numbers(vertexOfId, live, pieceStarts, vertices)),
         round.progress());
   }
 
-  private void numbered(int[] vertexOfId, long[] live, int[] pieceStarts, int vertices) {
-    if (hearing != null) return;
-    Numbers numbers = new Numbers(vertexOfId, live, pieceStarts, vertices);
-    hearing = new Aside<>("seats", () -> hear(numbers));
-  }
-
-  private RowMap hear(Numbers numbers) {
-    try (var _ = round.progress().span("seats")) {
-      RowMap heard = RowMap.hear(shelf, numbers, round.voters());
-      map = heard;
-      return heard;
-    }
-  }
-
   private Post post() {
-    return new Post(
-        round.spec(), round.bank(), team, round.courier(), Objects.requireNonNull(hearing)::await);
+    return new Post(round.spec(), round.bank(), team, round.courier(), naming::map);
   }
 
   private void dropShare() {
@@ -152,9 +136,7 @@ final class Range implements AutoCloseable {
 
   @Override
   public void close() {
-    if (hearing != null) hearing.stop();
-    RowMap heard = map;
-    if (heard != null) heard.close();
+    naming.close();
     dropShare();
   }
 }

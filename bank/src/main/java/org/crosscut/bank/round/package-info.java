@@ -1,9 +1,9 @@
 /**
  * A bank's side of a round, with no socket. {@link org.crosscut.bank.round.BankRound} has what each
- * seat runs: the speaker, a {@code Range}, or both. They meet at a {@link
- * org.crosscut.bank.round.Shelf}. Each is given a {@link org.crosscut.bank.round.Brief}, and reads
- * and stores through {@link org.crosscut.bank.round.Voters}. The round ends in a {@link
- * org.crosscut.bank.round.BankResult}. Its stages are the packages:
+ * seat runs: the speaker, a {@code Range}, or both. Each is given a {@link
+ * org.crosscut.bank.round.Brief}, and reads and stores through {@link
+ * org.crosscut.bank.round.Voters}. The round ends in a {@link org.crosscut.bank.round.BankResult}.
+ * Its stages are the packages:
  *
  * <ol>
  *   <li>{@code build} makes the share, a file of the pairs that the bank owns.

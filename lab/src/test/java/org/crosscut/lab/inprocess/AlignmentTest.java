@@ -24,12 +24,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.NameBins;
 import org.crosscut.bank.round.Brief;
-import org.crosscut.bank.round.HeapShelf;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.names.Naming;
 import org.crosscut.bank.round.names.Numbers;
 import org.crosscut.bank.round.names.RowMap;
-import org.crosscut.base.Aside;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -209,12 +207,10 @@ class AlignmentTest {
               Brief brief = Brief.of(spec, snapshot, new byte[] {(byte) bank}, null, List.of());
               Voters voters = new LocalVoters(snapshot, null, Map.of());
               Numbers numbers = numbers(snapshot.accounts(), ends, bank);
-              HeapShelf shelf = new HeapShelf();
               Named named;
-              try (Aside<RowMap> map =
-                  new Aside<>("range", () -> RowMap.hear(shelf, numbers, voters))) {
-                new Naming(spec, bank, brief, counting, voters, shelf).run(Progress.NONE);
-                named = named(map.await());
+              try (Naming naming = new Naming(spec, bank, brief, counting, voters, Progress.NONE)) {
+                naming.hear(numbers);
+                named = named(naming.map());
               }
               assertEquals(named.own().size(), vouched[0], "vertices vouched for");
               return named;
@@ -292,9 +288,8 @@ class AlignmentTest {
     return new Numbers(vertex, live, new int[] {0, own}, next[1]);
   }
 
-  private static Named named(RowMap heard) {
-    try (RowMap map = heard;
-        NameBins bins = new NameBins(map.names(), map::seatOfId, 1, (_, _, _, _) -> 0)) {
+  private static Named named(RowMap map) {
+    try (NameBins bins = new NameBins(map.names(), map::seatOfId, 1, (_, _, _, _) -> 0)) {
       NameBins.Bin all = bins.read(0);
       String[] bySeat = new String[map.seats()];
       for (int i = 0; i < bySeat.length; i++)

@@ -85,7 +85,10 @@ public final class Switchboard {
   }
 
   private synchronized void deliver(Message message) {
-    if (bodies.put(new Address(message.from, message.to, message.topic), message.body) != null) {
+    byte[] earlier = bodies.put(new Address(message.from, message.to, message.topic), message.body);
+    // Each of a bank's ranges aligns for itself.
+    if (message.topic.startsWith("align/") && Arrays.equals(earlier, message.body)) return;
+    if (earlier != null) {
       throw new IllegalStateException("topic " + message.topic + " was used twice");
     }
     sent.add(message);

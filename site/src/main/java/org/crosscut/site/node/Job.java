@@ -225,7 +225,7 @@ final class Job<R> {
       synchronized (roll) {
         vouched.merge(
             Integer.parseInt(rankAndCount[0]), Long.parseLong(rankAndCount[1]), Math::max);
-        long own = vouched.values().stream().mapToLong(Long::longValue).sum();
+        long own = vouched.values().stream().mapToLong(Long::longValue).max().orElseThrow();
         voter.tally().vouchOwn(attempt.round(), own);
       }
       voter.wake();

@@ -1,19 +1,13 @@
 package org.crosscut.bank.round.names;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import org.crosscut.bank.round.Shelf;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
 
 /**
- * Long lists of numbers between a bank's machines, where a byte costs more than packing it does. On
- * a {@link Shelf}:
+ * Long lists of numbers, in few bytes and little time.
  *
  * <pre>
- * topic    = size:i32
- * topic/N  = Block* padding:u8{8}             for each 2^21 numbers
- * Block    = width:u8 number:u{width}{256}    little-endian; of a rising list, the gaps
+ * List  = Block* padding:u8{8}
+ * Block = width:u8 number:u{width}{256}    little-endian; of a rising list, the gaps
  * </pre>
  */
 public enum PackedLists {
@@ -21,7 +15,6 @@ public enum PackedLists {
   ANY(0),
   RISING(-1);
 
-  private static final int PART = 1 << 21;
   private static final int BLOCK = 1 << 8;
 
   /** Masks the number from which the next is counted. */
@@ -31,26 +24,6 @@ public enum PackedLists {
     this.carried = carried;
   }
 
-  void put(Shelf shelf, String topic, int[] values) {
-    shelf.put(topic, new int[] {values.length});
-    Parallel.forRange(
-        values.length,
-        PART,
-        (from, to) -> shelf.put(topic + "/" + from / PART, pack(values, from, to)));
-  }
-
-  int[] get(Shelf shelf, String topic) {
-    int[] values = new int[shelf.ints(topic)[0]];
-    List<byte[]> parts =
-        IntStream.range(0, Math.ceilDiv(values.length, PART))
-            .mapToObj(part -> shelf.bytes(topic + "/" + part))
-            .toList();
-    Parallel.forRange(
-        values.length, PART, (from, to) -> unpack(parts.get(from / PART), values, from, to));
-    return values;
-  }
-
-  /** One part. */
   public byte[] pack(int[] values, int from, int to) {
     byte[] widths = new byte[Math.ceilDiv(to - from, BLOCK)];
     int size = Long.BYTES;

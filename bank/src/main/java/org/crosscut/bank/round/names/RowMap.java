@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.NameSource;
-import org.crosscut.bank.round.Shelf;
-import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * own. A row's <em>slot</em> is its vertex, and those <em>late</em> rows have the slots after the
  * own vertices.
  */
-public final class RowMap implements AutoCloseable {
+public final class RowMap {
   private static final int GRAIN = 1 << 16;
 
   private final Seating seating;
@@ -46,7 +44,7 @@ public final class RowMap implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent")
   private record ForClose(int[] idOfVertex, int[][] paidRows) {}
 
-  private RowMap(Seating seating, NameSource names) {
+  RowMap(Seating seating, NameSource names) {
     this.seating = seating;
     this.numbers = seating.numbers;
     this.names = names;
@@ -60,12 +58,6 @@ public final class RowMap implements AutoCloseable {
     this.lateRowOfId =
         new Int2IntOpenHashMap(seating.idOfLateRow, IntStream.range(firstLateRow, rows).toArray());
     lateRowOfId.defaultReturnValue(-1);
-  }
-
-  /** Tells the speaker which accounts have pairs, and waits for its {@link Naming}. */
-  public static RowMap hear(Shelf shelf, Numbers numbers, Voters voters) {
-    Seating seating = new Seating(shelf, numbers);
-    return new RowMap(seating, Naming.namesFrom(shelf, numbers.vertexOfId().length, voters));
   }
 
   /** Each bank's log position, as it told this one. */
@@ -293,10 +285,5 @@ public final class RowMap implements AutoCloseable {
   public byte[] rosterEntry(int page) {
     byte[] known = rosterEntries.get(page);
     return known != null ? known : Upload.entry(rosterPage(page));
-  }
-
-  @Override
-  public void close() {
-    names.close();
   }
 }

@@ -3,7 +3,7 @@ package org.crosscut.bank.round.names;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.bank.round.Shelf;
+import org.crosscut.bank.align.Alignment;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
@@ -11,12 +11,9 @@ import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Tables;
 
-/** Gives a share's vertices their seats, as a range hears from the speaker's {@link Naming}. */
+/** Gives a share's vertices their seats, once the peers have agreed on the ghosts. */
 final class Seating {
   private static final int GRAIN = 1 << 16;
-
-  /** In words of 64 ids. */
-  private static final int WORDS_A_GRAIN = 1 << 12;
 
   /** The chunks that deal rows to pieces each count every piece. */
   private static final int MOST_CHUNKS = 32;
@@ -44,18 +41,17 @@ final class Seating {
   final int[] blockStarts;
   final RosterDraft roster;
 
-  Seating(Shelf shelf, Numbers numbers) {
+  /** It takes over the arrays. {@code ghosts} has each peer's list as ids. */
+  Seating(Numbers numbers, List<Long> cuts, Alignment agreed, int[][] ghosts) {
     this.numbers = numbers;
-    shelf.put(Naming.LIVE, liveIds());
+    this.cuts = List.copyOf(cuts);
     this.seatOfVertex = new int[numbers.vertices()];
     Parallel.forRange(
         seatOfVertex.length, GRAIN, (from, to) -> Arrays.fill(seatOfVertex, from, to, -1));
-    this.cuts = Arrays.stream(shelf.longs(Naming.CUTS)).boxed().toList();
-    this.ghosts = new int[cuts.size()][];
-    Arrays.setAll(
-        ghosts, peer -> toVerticesInPlace(PackedLists.ANY.get(shelf, Naming.GHOSTS + peer)));
+    this.ghosts = ghosts;
+    for (int[] list : ghosts) lookUpInPlace(numbers.vertexOfId(), list);
 
-    int[] ids = PackedLists.ANY.get(shelf, Naming.ROWS);
+    int[] ids = agreed.id();
     int[] slot = slotsOf(ids);
     int[] late = Indices.where(slot.length, pseudonym -> slot[pseudonym] < 0);
     this.idOfLateRow = Tables.select(ids, late);
@@ -65,36 +61,14 @@ final class Seating {
     deal(slot, late.length, ids);
     seatGhosts(slot.length);
 
-    this.paidSlots = new int[cuts.size()][];
-    Arrays.setAll(paidSlots, peer -> PackedLists.RISING.get(shelf, Naming.PAID + peer));
+    this.paidSlots = agreed.paidBy();
     this.blockStarts = dropEmpty();
     this.roster = new RosterDraft(blockStarts, paidSlots);
     for (int[] paid : paidSlots) lookUpInPlace(slot, paid);
   }
 
-  private long[] liveIds() {
-    int ids = numbers.vertexOfId().length;
-    long[] live = new long[Math.ceilDiv(ids, Long.SIZE)];
-    Parallel.forRange(
-        live.length,
-        WORDS_A_GRAIN,
-        (from, to) -> {
-          for (int id = from * Long.SIZE, end = (int) Math.min(ids, (long) to * Long.SIZE);
-              id < end;
-              id++) {
-            live[id >>> 6] |= (long) (~numbers.liveVertexOf(id) >>> 31) << id;
-          }
-        });
-    return live;
-  }
-
-  private int[] toVerticesInPlace(int[] ids) {
-    lookUpInPlace(numbers.vertexOfId(), ids);
-    return ids;
-  }
-
   /** Replaces each key by the table's entry. */
-  static void lookUpInPlace(int[] table, int[] keys) {
+  private static void lookUpInPlace(int[] table, int[] keys) {
     Parallel.forRange(
         keys.length,
         GRAIN,

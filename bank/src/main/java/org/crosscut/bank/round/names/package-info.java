@@ -2,11 +2,11 @@
  * Joins a bank's accounts' names to the numbers under which other sites know them.
  *
  * <ol>
- *   <li>At the speaker, {@link org.crosscut.bank.round.names.Naming} hashes the {@code Directory},
- *       sorts it into {@code Rolls}, and has the peers agree on the ghosts, starting from the
- *       {@code MirroredPayees}. The result travels as {@code PackedLists}.
- *   <li>At each range, {@code Seating} makes a {@link org.crosscut.bank.round.names.RowMap} of that
- *       and the share's {@code Numbers}. {@code AuditPseudonyms} records the rows' names.
+ *   <li>{@link org.crosscut.bank.round.names.Naming} hashes the {@code Directory}, sorts it into
+ *       {@code Rolls}, and has the peers agree on the ghosts, starting from the {@code
+ *       MirroredPayees}.
+ *   <li>{@code Seating} makes a {@link org.crosscut.bank.round.names.RowMap} of that and the
+ *       share's {@code Numbers}. {@code AuditPseudonyms} records the rows' names.
  * </ol>
  *
  * <p>Each of an account's numbers is its position in some order:
