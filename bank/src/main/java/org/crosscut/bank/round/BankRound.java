@@ -1,13 +1,11 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.crosscut.bank.flows.FlowSearch;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.Shares;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -48,18 +46,13 @@ public record BankRound(
     }
   }
 
-  /** The speaker's seat. It is usually the leader's, whose clients are left a core. */
+  /** The speaker's seat. It is usually the leader's. */
   public BankResult speak() {
     expectFlows();
-    AtomicReference<@Nullable String> flowFile = new AtomicReference<>();
-    Parallel.withAtMost(
-        Parallel.threads() - 1,
-        () -> {
-          try (FlowSearch flows = searchFlows()) {
-            flowFile.set(flows.await());
-          }
-        });
-    return BankResult.decode(hearResult()).withFlows(flowFile.get());
+    try (FlowSearch flows = searchFlows()) {
+      String flowFile = flows.await();
+      return BankResult.decode(hearResult()).withFlows(flowFile);
+    }
   }
 
   /**
