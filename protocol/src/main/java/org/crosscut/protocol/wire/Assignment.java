@@ -23,7 +23,7 @@ import org.crosscut.base.codec.Envelope;
 public record Assignment(int limit) {
   public static final String TOPIC = "assignment";
 
-  /** The hub sums these last, since the banks need them last. */
+  /** In a large graph the hub estimates these. */
   public static final String TOTALS_TOPIC = "assignment-totals";
 
   /** These take the hub a pass, during which the banks swap their ghosts' labels. */

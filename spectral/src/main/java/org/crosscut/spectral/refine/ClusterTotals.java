@@ -1,6 +1,8 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
@@ -9,8 +11,11 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Sample;
+import org.crosscut.spectral.pass.Survey;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * The accounts, volume and cut of each of the k clusters. Version 1 on the wire:
@@ -27,6 +32,8 @@ public final class ClusterTotals {
   static final int CUT = 2;
   static final int FIELDS = 3;
   private static final int VERSION = 1;
+
+  private static final double HEAVY_SHARE = 1e-3;
 
   /** {@link #FIELDS} numbers a cluster. */
   private final double[] values;
@@ -47,6 +54,53 @@ public final class ClusterTotals {
   /** The same from a {@link Sample} of the rows. The accounts are exact. */
   public static ClusterTotals estimate(Graph graph, int[] label, int k) {
     Sample sample = Sample.of(graph, label, k);
+    double[] own = ofRows(graph, sample.rows(), label, k);
+    double[] scaled = new double[FIELDS * k];
+    Arrays.setAll(scaled, i -> own[i] * sample.scale()[i / FIELDS]);
+    double[] all = Collectives.sum(graph.team(), scaled);
+    IntStream.range(0, k).forEach(c -> all[FIELDS * c + ACCOUNTS] = sample.size()[c]);
+    return new ClusterTotals(all);
+  }
+
+  /**
+   * The same, but no few rows can mislead it. The volumes are the survey's, and the rows that weigh
+   * much in their cluster are all read. A sample only tells what share of the others' weight is
+   * cut.
+   */
+  public static ClusterTotals estimate(Graph graph, Survey survey, int[] label, int k) {
+    IntPredicate counts = v -> label[v] >= 0 && label[v] < k;
+    double[] volume = Vertices.sizes(graph, label, k, survey::degree);
+    long[] heavy =
+        Marks.where(
+            graph.owned(),
+            v -> counts.test(v) && survey.degree(v) > HEAVY_SHARE * volume[label[v]]);
+    Sample sample = Sample.of(graph, label, k);
+    long[] light = Marks.common(sample.rows(), Marks.others(heavy, graph.owned()));
+    double[] known = Collectives.sum(graph.team(), ofRows(graph, heavy, label, k));
+    double[] seen = Collectives.sum(graph.team(), ofRows(graph, light, label, k));
+    double[] all = new double[FIELDS * k];
+    for (int c = 0, at = 0; c < k; c++, at += FIELDS) {
+      double rest = seen[at + VOLUME] > 0 ? Math.max(0, volume[c] - known[at + VOLUME]) : 0;
+      all[at + ACCOUNTS] = sample.size()[c];
+      all[at + VOLUME] = known[at + VOLUME] + rest;
+      all[at + CUT] = known[at + CUT] + (rest > 0 ? rest * seen[at + CUT] / seen[at + VOLUME] : 0);
+    }
+    return new ClusterTotals(all);
+  }
+
+  /** The pass of {@link #measure}, which any thread may make. Only the result is collective. */
+  public static Supplier<ClusterTotals> measureApart(Graph graph, int[] label, int k) {
+    double[] own = Arrays.copyOf(ofAllRows(graph, label, k), FIELDS * k);
+    return () -> new ClusterTotals(Collectives.sum(graph.team(), own));
+  }
+
+  private static double[] ofAllRows(Graph graph, int[] label, int k) {
+    return graph.sumRows(
+        (FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, sums));
+  }
+
+  /** This rank's sums of the marked rows. */
+  private static double[] ofRows(Graph graph, long[] marks, int[] label, int k) {
     Neighbours.Summand some =
         (rows, sums) -> {
           int[] ofRow = Arrays.copyOf(rows.vertices(), rows.count());
@@ -57,12 +111,7 @@ public final class ClusterTotals {
               rows.weight(),
               sums);
         };
-    double[] own = Neighbours.sums(graph, sample.rows(), (FIELDS + 1) * k, some);
-    double[] scaled = new double[FIELDS * k];
-    Arrays.setAll(scaled, i -> own[i] * sample.scale()[i / FIELDS]);
-    double[] all = Collectives.sum(graph.team(), scaled);
-    IntStream.range(0, k).forEach(c -> all[FIELDS * c + ACCOUNTS] = sample.size()[c]);
-    return new ClusterTotals(all);
+    return Neighbours.sums(graph, marks, (FIELDS + 1) * k, some);
   }
 
   /**
@@ -72,16 +121,9 @@ public final class ClusterTotals {
    *     keep in it
    */
   static ClusterTotals measure(Graph graph, int[] label, int k, double[] staying) {
-    double[] own =
-        graph.sumRows((FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, sums));
-    double[] all = Collectives.sum(graph.team(), own);
+    double[] all = Collectives.sum(graph.team(), ofAllRows(graph, label, k));
     System.arraycopy(all, FIELDS * k, staying, 0, k);
     return new ClusterTotals(Arrays.copyOf(all, FIELDS * k));
-  }
-
-  /** Of a pass that adds to {@link #FIELDS} sums a cluster. Collective. */
-  static ClusterTotals sum(Graph graph, int k, Graph.SummingPass pass) {
-    return new ClusterTotals(Collectives.sum(graph.team(), graph.sumRows(FIELDS * k, pass)));
   }
 
   private static void add(Rows rows, int from, int to, int[] label, double[] sums) {
@@ -107,7 +149,7 @@ public final class ClusterTotals {
     }
   }
 
-  static void addRow(int own, double volume, double cut, double[] sums) {
+  private static void addRow(int own, double volume, double cut, double[] sums) {
     sums[FIELDS * own + ACCOUNTS]++;
     sums[FIELDS * own + VOLUME] += volume;
     sums[FIELDS * own + CUT] += cut;

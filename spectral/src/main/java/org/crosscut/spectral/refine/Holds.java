@@ -29,49 +29,36 @@ public final class Holds {
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
   static final int PAYERS_OF_PROCESSOR = 32;
 
-  /** A class for each owned vertex, and the totals, which the same pass gives. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Measured(byte[] hold, ClusterTotals totals) {}
-
   private Holds() {}
 
-  /** The labels are by slot. Collective. */
-  public static Measured measure(Graph merged, int[] label, int k) {
+  /** A class for each owned vertex. The labels are by slot. Collective. */
+  public static byte[] measure(Graph merged, int[] label, int k) {
     return measure(merged, label, k, (rows, _, _) -> rows.paid());
   }
 
-  static Measured measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
+  static byte[] measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
     byte[] hold = new byte[merged.owned()];
     Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
-    Graph.SummingPass both =
-        (rows, from, to, sums) ->
-            classify(rows, from, to, paid.run(rows, from, to), label, hold, sums);
-    return new Measured(hold, ClusterTotals.sum(merged, k, both));
+    merged.forRows(
+        (rows, from, to) -> classify(rows, from, to, paid.run(rows, from, to), label, hold));
+    return hold;
   }
 
   private static void classify(
-      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold, double[] sums) {
+      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold) {
     int[] start = rows.start();
-    int[] heard = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
-    float[] weight = rows.weight();
-    Hoist.arrays(start, heard, weight, paid, label);
+    float[] insides = paidInside(rows, from, to, paid, label);
     for (int v = from; v < to; v++) {
-      int own = label[v];
       int first = start[v - from];
       int end = start[v - from + 1];
+      float inside = insides[v - from];
+      if (inside == 0 && end - first < PAYERS_OF_PROCESSOR) continue;
+      float[] weight = rows.weight();
       double degree = 0;
-      double cut = 0;
       float all = 0;
-      float inside = 0;
       for (int e = first; e < end; e++) {
-        float same = ClusterTotals.ifSame(own, heard[e], 1);
         degree += weight[e];
-        cut += weight[e] - same * weight[e];
         all += paid[e];
-        inside += same * paid[e];
-      }
-      if (own >= 0 && own < sums.length / ClusterTotals.FIELDS) {
-        ClusterTotals.addRow(own, degree, cut, sums);
       }
       if (end - first >= PAYERS_OF_PROCESSOR
           && 2 * (all - inside) > degree
@@ -82,6 +69,31 @@ public final class Holds {
         hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);
       }
     }
+  }
+
+  /** By row, what its own cluster pays it. Few entries are paid, and only their labels are read. */
+  private static float[] paidInside(Rows rows, int from, int to, float[] paid, int[] label) {
+    int[] start = rows.start();
+    int[] payer = rows.target();
+    int[] place = new int[rows.size() + 1];
+    int[] rowsBegun = new int[place.length];
+    Hoist.arrays(start, payer, paid, label);
+    for (int row = 1; row < to - from; row++) rowsBegun[start[row]] = row;
+    int count = 0;
+    for (int e = 0, row = 0, size = rows.size(); e < size; e++) {
+      row = Math.max(row, rowsBegun[e]);
+      rowsBegun[count] = row;
+      place[count] = e;
+      count += -Float.floatToRawIntBits(paid[e]) >>> 31;
+    }
+    for (int i = 0; i < count; i++) payer[i] = payer[place[i]];
+    int[] heard = Neighbours.lookUpInPlace(payer, count, label);
+    float[] inside = new float[to - from];
+    for (int i = 0; i < count; i++) {
+      int row = rowsBegun[i];
+      inside[row] += ClusterTotals.ifSame(label[from + row], heard[i], paid[place[i]]);
+    }
+    return inside;
   }
 
   private static long payers(float[] paid, int from, int to) {
