@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.crosscut.cli.TracedBanks.Row;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.http.NodeStatus;
@@ -96,6 +100,23 @@ class TraceFaultsTest {
       succeed("overrule", dir, "north", "--accept-loss");
       banks.cluster().launch("north-1");
       assertEquals(before, banks.feed("north", 0));
+    }
+  }
+
+  @Test
+  void startsAreRefusedBeforeTheirBytesCouldCostARound() {
+    try (var banks = new TracedBanks(ClusterSpec.of(BANKS, 1))) {
+      banks.pay(new Row("t", "north,victim", "south," + "long".repeat(32), "5000", 0));
+      Request start = Request.postJson("/v1/traces", Map.of("transaction_id", "t", "reason", "x"));
+      int started = 0;
+      Reply reply = banks.at("north").send(start);
+      for (; reply.status() == 202; reply = banks.at("north").send(start)) started++;
+      assertEquals(429, reply.status());
+      assertContains(reply.json().path("detail").asString(), "bytes");
+
+      banks.cluster().client().round(RoundRequest.of(1), Reporter.SILENT);
+      TracedBanks.await(202, () -> banks.at("north").send(start).status());
+      TracedBanks.await(started + 1, () -> banks.read("south", "/v1/alerts").path("last").asInt());
     }
   }
 

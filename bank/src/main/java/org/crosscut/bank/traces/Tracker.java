@@ -155,7 +155,10 @@ final class Tracker implements AutoCloseable {
           if (whole.isEmpty() && read.allIn() && read.allOut()) whole.add(read);
           return read;
         };
-    for (Trace trace : book.tracesAt(account)) {
+    List<Trace> traces = book.tracesAt(account);
+    Set<Long> traced = new HashSet<>();
+    traces.forEach(trace -> traced.addAll(alerted(trace, account)));
+    for (Trace trace : traces) {
       List<Fact> matches = match(trace, account, ageMillis);
       facts.addAll(matches);
       // The rule must see all the money, and a match has the account looked at again.
@@ -163,7 +166,7 @@ final class Tracker implements AutoCloseable {
       trace
           .stop(account)
           .filter(stop -> trace.arms(stop, ageMillis))
-          .flatMap(stop -> follow(trace, stop, statements, added))
+          .flatMap(stop -> follow(trace, stop, statements, traced, added))
           .ifPresent(facts::add);
     }
     long nowMillis = Node.monotonicMillis();
@@ -172,9 +175,15 @@ final class Tracker implements AutoCloseable {
     return facts;
   }
 
+  private static List<Long> alerted(Trace trace, String account) {
+    return trace.stop(account).stream()
+        .flatMap(stop -> stop.alerts().stream())
+        .map(alert -> alert.payment().key())
+        .toList();
+  }
+
   private List<Fact> match(Trace trace, String account, long ageMillis) {
-    Set<Long> taken = new HashSet<>();
-    trace.stop(account).ifPresent(stop -> stop.alerts().forEach(a -> taken.add(a.payment().key())));
+    Set<Long> taken = new HashSet<>(alerted(trace, account));
     List<Fact> facts = new ArrayList<>();
     for (Trace.Waiting one : trace.stillWaiting(ageMillis).toList()) {
       if (!one.notice().payee().equals(account)) continue;
@@ -189,7 +198,11 @@ final class Tracker implements AutoCloseable {
   }
 
   private Optional<Fact> follow(
-      Trace trace, Stop stop, LongFunction<Statement> statements, Map<String, Integer> added) {
+      Trace trace,
+      Stop stop,
+      LongFunction<Statement> statements,
+      Set<Long> traced,
+      Map<String, Integer> added) {
     Long since = trace.sinceAt(stop.account());
     int hop = since == null ? stop.hop() : 0;
     long around =
@@ -204,7 +217,7 @@ final class Tracker implements AutoCloseable {
             ? Rule.DEFAULT.start(statement, since)
             : money.isEmpty()
                 ? new Outcome(List.of(), Map.of(), 0)
-                : Rule.DEFAULT.follow(statement, money, hop - 1);
+                : Rule.DEFAULT.follow(statement, money, hop - 1, traced);
     outcome.omitted().forEach((why, count) -> omitted.put(Gaps.nameOf(why), count));
     if (!statement.allOut()) omitted.put(Gaps.UNREAD, 1);
     int room = Trace.MOST_STEPS - trace.steps() - added.getOrDefault(trace.id(), 0);

@@ -94,7 +94,8 @@ public final class PaperTraces {
       int hop = hops.getOrDefault(look.account, 0);
       if (hop + 1 >= MOST_HOPS) continue;
       var outcome =
-          rule.follow(statement(look), reached.getOrDefault(look.account, List.of()), hop);
+          rule.follow(
+              statement(look), reached.getOrDefault(look.account, List.of()), hop, Set.of());
       for (Payment payment : outcome.followed()) {
         if (!followed.add(payment.key())) continue;
         int payee = payment.payee().tag();

@@ -34,6 +34,9 @@ public record Rule(BigDecimal floor, int hours) {
   /** So many payers of like sums make a merchant. */
   private static final int MERCHANTS_PAYERS = 100;
 
+  /** But if one in so many of those sums is in some trace, the account collects from victims. */
+  private static final int COLLECTORS_RECEIPTS = 10;
+
   /** So many of an account's payments are weighed, which bounds the time. */
   private static final int MOST_WEIGHED = 200;
 
@@ -43,8 +46,9 @@ public record Rule(BigDecimal floor, int hours) {
   /**
    * @param reached all the trace's payments into the account, of which there is one at least
    * @param hop the lowest of theirs; 0 for the reported payment
+   * @param traced the keys of the payments into the account that are in any trace
    */
-  public Outcome follow(Statement account, List<Payment> reached, int hop) {
+  public Outcome follow(Statement account, List<Payment> reached, int hop, Set<Long> traced) {
     List<Payment> money = reached.stream().sorted(Payment.OLDEST_FIRST).toList();
     long since = money.getFirst().earliest();
     long until = money.stream().mapToLong(Payment::latest).max().orElseThrow() + 3600L * hours;
@@ -61,7 +65,10 @@ public record Rule(BigDecimal floor, int hours) {
                 : amountOf(out.get(at)) < least ? Omission.SMALL : null;
     int[] later = later(out, since);
     if (alike.stream().map(Payment::payer).distinct().count() >= MERCHANTS_PAYERS) {
-      return outcome(out, later, _ -> Omission.BUSY, until);
+      long reported = alike.stream().filter(one -> traced.contains(one.key())).count();
+      return COLLECTORS_RECEIPTS * reported >= alike.size()
+          ? start(account, since)
+          : outcome(out, later, _ -> Omission.BUSY, until);
     }
     double receiptsADay = alike.size() / Habits.daysOf(account.in(), since);
     Stories stories = new Stories(money, others, Mules.movesOn(hop) / (1 + receiptsADay / 2));

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +20,7 @@ class RuleTest {
   private final List<Payment> in = new ArrayList<>();
   private final List<Payment> out = new ArrayList<>();
   private final List<Payment> reached = new ArrayList<>();
+  private final Set<Long> traced = new HashSet<>();
   private double scale = 1;
   private String precision = "second";
 
@@ -59,7 +62,7 @@ class RuleTest {
   }
 
   private Outcome outcome() {
-    return Rule.DEFAULT.follow(statement(), reached, 2);
+    return Rule.DEFAULT.follow(statement(), reached, 2, traced);
   }
 
   private static List<String> payees(Outcome outcome) {
@@ -138,6 +141,18 @@ class RuleTest {
     steals(5000, 0);
     pays("a", 4900, 5);
     assertEquals(new Outcome(List.of(), Map.of(Omission.BUSY, 1), NOON + 7 * 86_400), outcome());
+  }
+
+  @Test
+  void anAccountThatManyOfItsPayersReportIsNoMerchant() {
+    for (int victim = 0; victim < 100; victim++) gets("v" + victim, 3000, -victim);
+    in.stream().limit(9).forEach(one -> traced.add(one.key()));
+    long tenth = in.getLast().key();
+    steals(5000, 0);
+    pays("a", 290_000, 5);
+    assertEquals(List.of(), payees(outcome()));
+    traced.add(tenth);
+    assertEquals(List.of("a"), payees(outcome()));
   }
 
   @Test
