@@ -21,6 +21,7 @@ import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelIndex.Member;
 import org.crosscut.protocol.outcome.Lineage;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
 public record Closing(Share share, Post post, Voters voters, Progress progress, Brief brief) {
+  private static final int FEW_PAIRS = 1 << 22;
+
   /** What the table's index has of the last passes. The rings are right at rank 0 only. */
   private record Kept(LabelIndex.Rings rings, LabelIndex.@Nullable Clusters clusters) {}
 
@@ -102,11 +105,17 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
     HubPost hub = new HubPost(post);
     try (Aside<Watchlist> listed =
             new Aside<>("watchlist", () -> hub.receiveWatchlist(Watchlist.TOPIC));
-        Aside<RingEvidence> evidence =
+        Aside<Watchlist> searchable = new Aside<>("search", () -> prepareSearch(listed));
+        Aside<RingEvidence> begun =
+            after(
+                searchable,
+                "members' payments",
+                list -> new RingEvidence(post, voters, list.seats(), share.residue()));
+        Aside<int[]> payers =
             after(
                 listed,
-                "members' payments",
-                list -> new RingEvidence(post, voters, list.seats(), share));
+                "payers",
+                list -> RingEvidence.payersOfGhosts(share.pairs(), post.map(), list.seats()));
         Aside<byte[]> names =
             after(
                 listed,
@@ -123,25 +132,39 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
       int[] byRow = labels.byRow();
       boolean indexHasIds = post.spec().level() >= Levels.FOURTH;
       if (indexHasIds) table.storeLabels(byRow, null, candidateOfRow);
-      int[] sizes = ShareSums.sizes(byRow, labels.limit());
-      hub.receiveChanges(labels.byVertex());
-      ShareSums sums =
-          new ShareSums(share.pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
-      double[] fields = new double[TallySums.FIELDS * list.tallies()];
-      double[] parts = new double[fields.length];
-      nonMembers.addTo(list, fields, parts);
-      post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
-      int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
-      if (!indexHasIds) table.storeLabels(byRow, ids, candidateOfRow);
-      ShareSums.OfClusters clusters = sums.ofClusters(post.spec(), ids, sizes);
-      post.tellHub(ClusterSums.TOPIC, () -> clusters.told().encode(ids.length));
-      progress.stage("rings");
-      List<Member> members = table.members(row -> ids[byRow[row]], candidateOfRow, names.await());
-      post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
-      return new Kept(
-          evidence.await().conclude(members, brief.incomeKey()),
-          indexHasIds ? new LabelIndex.Clusters(ids, clusters.roundings()) : null);
+      int[] allPayers = Collectives.allGather(post.team(), payers.await());
+      try (Aside<RingEvidence> evidence =
+          after(begun, "payers' payments", some -> some.withPayers(allPayers))) {
+        int[] sizes = ShareSums.sizes(byRow, labels.limit());
+        hub.receiveChanges(labels.byVertex());
+        ShareSums sums =
+            new ShareSums(share.pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
+        double[] fields = new double[TallySums.FIELDS * list.tallies()];
+        double[] parts = new double[fields.length];
+        nonMembers.addTo(list, fields, parts);
+        post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
+        int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
+        if (!indexHasIds) table.storeLabels(byRow, ids, candidateOfRow);
+        ShareSums.OfClusters clusters = sums.ofClusters(post.spec(), ids, sizes);
+        post.tellHub(ClusterSums.TOPIC, () -> clusters.told().encode(ids.length));
+        progress.stage("rings");
+        List<Member> members = table.members(row -> ids[byRow[row]], candidateOfRow, names.await());
+        post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
+        return new Kept(
+            evidence.await().conclude(members, brief.incomeKey()),
+            indexHasIds ? new LabelIndex.Clusters(ids, clusters.roundings()) : null);
+      }
     }
+  }
+
+  /** Reading a large ledger takes seconds, which are free while the hub solves. */
+  private Watchlist prepareSearch(Aside<Watchlist> listed) {
+    if (share.pairs().count() > FEW_PAIRS) {
+      try (var _ = progress.span("ledger's marks")) {
+        Search.prepare(post.team(), voters, brief.accounts());
+      }
+    }
+    return listed.await();
   }
 
   private <T, R> Aside<R> after(Aside<T> first, String name, Function<T, R> work) {

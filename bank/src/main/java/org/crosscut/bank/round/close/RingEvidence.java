@@ -13,10 +13,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.Bits;
-import org.crosscut.bank.round.build.Share;
+import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
-import org.crosscut.bsp.Team;
+import org.crosscut.base.Indices;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.ledger.LabelIndex.Member;
@@ -57,8 +57,8 @@ final class RingEvidence {
   /** So do these, which have a watched ghost's seat for a member. */
   private final Map<Long, Flow> credits = new TreeMap<>();
 
-  /** Reads this range's part of the rows. {@code watched} are seats, ascending. */
-  RingEvidence(Post post, Voters voters, int[] watched, Share share) {
+  /** Reads this range's part of the members' rows. {@code watched} are seats, ascending. */
+  RingEvidence(Post post, Voters voters, int[] watched, Residue residue) {
     this.post = post;
     this.spec = post.spec();
     this.map = post.map();
@@ -70,11 +70,7 @@ final class RingEvidence {
     int[] ids = map.idsOf(watched);
     Arrays.stream(ids).filter(id -> id >= 0).forEach(id -> Bits.add(isWatchedId, id));
     int members = memberRows.size();
-    IntStream payers = payersOfGhosts(share.pairs()).filter(row -> !memberRows.contains(row));
-    readPaid(
-        IntStream.concat(
-            Search.mine(post.team(), Arrays.stream(ids, 0, members)),
-            Arrays.stream(map.idsOf(payers.toArray()))));
+    readPaid(Arrays.stream(ids, 0, members));
     int lastBank = IntStream.range(0, spec.hub()).map(spec::numberOf).max().orElseThrow();
     Search.byShard(
             post.team(),
@@ -82,17 +78,24 @@ final class RingEvidence {
             (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted, lastBank))
         .forEach(this::addReceived);
     for (int i = members; i < watched.length; i++) {
-      credit(watched[i], new Sum(Sum.ZERO.amount(), share.residue().cancelledTo(ids[i])));
+      credit(watched[i], new Sum(Sum.ZERO.amount(), residue.cancelledTo(ids[i])));
     }
   }
 
+  /** Also reads this range's part of the other rows that pay a watched ghost. */
+  RingEvidence withPayers(int[] rows) {
+    int[] others = Arrays.stream(rows).filter(row -> !memberRows.contains(row)).toArray();
+    readPaid(Arrays.stream(map.idsOf(others)));
+    return this;
+  }
+
   /** The rows of this range's accounts that pay a watched ghost, with repeats. */
-  private IntStream payersOfGhosts(Pairs pairs) {
+  static int[] payersOfGhosts(Pairs pairs, RowMap map, int[] watched) {
     long[] isWatched = Bits.below(pairs.vertices());
-    Arrays.stream(watched, memberRows.size(), watched.length)
-        .forEach(seat -> Bits.add(isWatched, map.vertexOf(seat)));
+    int[] ghosts = Indices.between(watched, map.rows(), map.seats());
+    for (int seat : ghosts) Bits.add(isWatched, map.vertexOf(seat));
     IntList payers = IntLists.synchronize(new IntArrayList());
-    if (memberRows.size() < watched.length) {
+    if (ghosts.length > 0) {
       pairs.pass(tile -> {
         while (tile.next(Tile.GHOSTS)) {
           for (int entry : Bits.placesOfMembers(isWatched, tile.far, tile.size())) {
@@ -101,14 +104,16 @@ final class RingEvidence {
         }
       });
     }
-    return payers.intStream();
+    return payers.toIntArray();
   }
 
   private void readPaid(IntStream ids) {
     Shards.PairTest matters =
         (payer, payee) -> Bits.has(isWatchedId, payer) || Bits.has(isWatchedId, payee);
     Search.byShard(
-            Team.SOLO, ids, (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
+            post.team(),
+            ids,
+            (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
         .forEach(this::addPaid);
   }
 

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Shards.Wanted;
 import org.crosscut.ledger.Snapshot;
 
@@ -21,10 +23,16 @@ final class Search {
     return IntStream.range(readers.first(team.rank()), readers.first(team.rank() + 1)).toArray();
   }
 
-  /** Those of the ids that are in this range's shards. */
-  static IntStream mine(Team team, IntStream ids) {
-    int[] shards = shardsOf(team);
-    return ids.filter(id -> id >= 0 && Arrays.binarySearch(shards, id % Snapshot.SHARDS) >= 0);
+  /**
+   * Goes once through this range's shards of owned sums, unless the round has read them. A search
+   * then fetches little more than it finds, and need not read them whole.
+   */
+  static void prepare(Team team, Voters voters, int accounts) {
+    var _ =
+        byShard(
+            team,
+            IntStream.range(accounts - Snapshot.SHARDS, accounts),
+            (shard, last) -> Shards.paidBy(voters.shard(shard), last, (_, _) -> false));
   }
 
   /** What is found in each shard that has any of the ids, in order. Those below 0 are ignored. */
