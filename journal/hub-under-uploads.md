@@ -3,7 +3,7 @@
 **Problem.** At [full size](the-close.md#at-full-size) the hub took 54 s from the last page to its labels, and had been idle before. Rows, degrees and components were 20 s of that, and the search of tiles much of the solver's 32.
 The aim was 15 s, and to cut the merge's 575 CPU seconds towards a floor of 90.
 
-**The work now runs under the uploads, but the merge's CPU fell by only a quarter.** Figures are from one machine with a load of 50 to 200 on 32 cores, unless stated. CPU times there are good to a fifth, and bytes are exact.
+**That was missed: [at full size](#at-full-size) the labels left about 40 s after the last page.** The work now begins under the uploads, but the merge's CPU fell by only a quarter. Figures are from one machine with a load of 50 to 200 on 32 cores, unless stated. CPU times there are good to a fifth, and bytes are exact.
 
 ## What leaves when
 
@@ -89,3 +89,30 @@ At 20 ns a byte at each end, ten need 0.62 of five's time. That is work in one p
 
 Ranks are now cut by work, from the headers' numbers of ghosts (e655db58). Among nine very uneven banks, an account had 13 entries at the largest and 18 at the smallest, of which 7 and 16 were far.
 Equal rows would have given the rank with the smallest banks about a fifth more than the mean, if a far entry costs two near ones. It was not timed, and it does not see a merchant's edges, which have few ghosts.
+
+## At full size
+
+A later round on 32 machines, at 96ec38b1. The slowest bank's last page came at about 105 s.
+
+| Stage | Ended at, s | CPU s a rank |
+|---|--:|--:|
+| `sparsify`: rosters, and all far edges reversed | 88 | 34 |
+| `merge`: rows, degrees and tiles | 124 | 61 to 112 |
+| Components and a patch | 130 | 10 |
+| The rest of the solver, and lasting ids | 144 | 30 |
+| Labels, and then holds | 155 | 22 |
+
+**I had planned for banks that keep step, and they did not.** No row can be written before the slowest bank's far weights, and most banks had sent everything by then. So the hub idled, and then had 35 s of work with 17 s of one link left.
+Its ranks had equal work, but the slowest machine needed 1.8 times the fastest's CPU for it. Of a rank's merge, tiles were 35%, and no other loop had a tenth.
+
+Two changes followed, and neither has been timed at this size.
+
+- **Banks waited 5 s for the holds and totals** (646d194d). Holds now read the labels of paid entries alone. Above 8 million accounts the totals that guide the banks are estimated: volumes from the survey, heavy rows whole, and a sample for the rest.
+  The exact cuts, by which the round is checked, are summed while the banks refine. At 40 million accounts the stage `labels` went from 8.5 CPU seconds to 5.9, and the hub's total rose by about 3.
+- **Reading the reversed edges took 9% of the merge**, which smaller runs had hidden: a batch has under a hundred edges for a bucket. Eight buckets are now read at once.
+
+What is left, in order:
+
+1. **Work that needs no far edge could fill the wait for the slowest bank.** Decoding near parts and searching tiles are about half of the merge. The search would have to judge rows without their far weights, and the near rows would be packed twice.
+2. **A slow machine sets the hub's time.** Strips cannot move, since a rank owns its rows.
+3. A patch of a dozen pairs takes 1.4 s, as all rows' starts are counted again.

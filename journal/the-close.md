@@ -91,10 +91,10 @@ The aims are estimates. The hub's three steps are 700 CPU seconds, or 35 s on al
 
 1. **Give the flows and the table other cores.** This is the largest step, and part of [the divided bank](divided-bank.md). The search shares nothing with the round but the cut, so an idle follower could begin it at the request.
    The sieve and the sums go tile by tile. Only the moves and the woken accounts are shared, once a turn and once a sweep.
-2. **Send the far edges first, and write rows as the near ones arrive.** [Done](hub-under-uploads.md), with a format in columns. The merge's CPU fell by only a quarter, so the hub may still lag behind full links.
-3. **Send the fresh labels unmatched.** [Done](hub-under-uploads.md#labels). Each bundle leaves once it is coded. The holds and totals take the hub a pass more, about 80 CPU seconds by scaling, while the banks swap labels and begin their sieve.
+2. **Send the far edges first, and write rows as the near ones arrive.** [Done](hub-under-uploads.md), with a format in columns. The merge's CPU fell by only a quarter, and at full size it still ended 19 s after the last page.
+3. **Send the fresh labels unmatched.** [Done](hub-under-uploads.md#labels). Each bundle leaves once it is coded. The holds and totals follow while the banks swap labels and begin their sieve.
    The seven trips remain. That of the ids is hidden by the banks' sums, so six are waited for.
 4. **Find the payers of watched ghosts early**, from the ghosts' tiles, when the watchlist comes. Their search of the ledger and three trips then leave the tail. That is about 2 s.
-5. **Holds from the paid entries alone**, which are an eighth, with totals that the solver has kept. That would end their pass sooner, if the banks wait for it.
+5. **Holds from the paid entries alone**, with estimated totals. [Done](hub-under-uploads.md#at-full-size), after banks had waited 5 s for them.
 
 Aggregates that the banks supply were not tried.

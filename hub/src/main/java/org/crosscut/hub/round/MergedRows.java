@@ -22,6 +22,7 @@ import org.crosscut.graph.GraphWriter;
  */
 final class MergedRows {
   private static final int ROW_SHIFT = EntryCode.BITS + Integer.SIZE - 1;
+  private static final int BUCKETS_AT_ONCE = 8;
   private static final int CODE_MASK = (1 << EntryCode.BITS) - 1;
 
   private final Uploaded uploaded;
@@ -65,11 +66,17 @@ final class MergedRows {
   /** Writes some whole buckets. */
   void write(Waves.Range rows, GraphWriter graph) {
     near.begin(rows.from());
-    for (int from = rows.from(), to; from < rows.to(); from = to) {
+    int[] begins = new int[0];
+    for (int from = rows.from(), to, read = 0;
+        from < rows.to();
+        from = to, read = (read + 1) % BUCKETS_AT_ONCE) {
       to = from + Math.min(rows.to() - from, 1 << bits);
       uploaded.read(from, to, edges.listed);
-      reversed.read(from >> bits, edges);
-      deal(first + from);
+      if (read == 0) {
+        int count = Math.min(BUCKETS_AT_ONCE, Math.ceilDiv(rows.to() - from, 1 << bits));
+        begins = reversed.read(from >> bits, count, edges);
+      }
+      deal(first + from, begins[read], begins[read + 1]);
       for (int page = from, end; page < to; page = end) {
         end = page + Math.min(to - page, Graph.PAGE_ROWS);
         sort(page - from, first + from, near.next(page, end), end - page);
@@ -78,26 +85,27 @@ final class MergedRows {
     }
   }
 
-  private void deal(int firstVertex) {
+  /** Deals the listed edges, and the reversed ones in {@code [from, to)}. */
+  private void deal(int firstVertex, int from, int to) {
     Listed.Edges listed = edges.listed;
     Arrays.fill(keyStart, 0);
-    count(edges.end, edges.size, 0);
-    count(listed.source, listed.size, firstVertex);
+    count(edges.end, from, to, 0);
+    count(listed.source, 0, listed.size, firstVertex);
     int size = Counts.toStartsInPlace(keyStart);
     System.arraycopy(keyStart, 0, next, 0, next.length);
     keys = LongArrays.grow(keys, size, 0);
     // A row's own edges mostly lead a little further on. Dealt there, few keys are out of order.
-    int split = Arrays.binarySearch(edges.source, 0, edges.size, firstVertex + (1 << bits));
+    int split = Arrays.binarySearch(edges.source, from, to, firstVertex + (1 << bits));
     split = split < 0 ? -split - 1 : split;
-    dealReversed(0, split);
+    dealReversed(from, split);
     deal(listed, firstVertex);
-    dealReversed(split, edges.size);
+    dealReversed(split, to);
   }
 
-  private void count(int[] rows, int size, int base) {
+  private void count(int[] rows, int from, int to, int base) {
     int[] counts = keyStart;
     Hoist.arrays(rows, counts);
-    for (int e = 0, mask = (1 << bits) - 1; e < size; e++) {
+    for (int e = from, mask = (1 << bits) - 1; e < to; e++) {
       counts[(rows[e] - base) & mask]++;
     }
   }

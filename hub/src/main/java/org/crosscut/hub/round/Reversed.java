@@ -111,6 +111,7 @@ final class Reversed {
     int size;
     int[] source = new int[0];
     int[] end = new int[0];
+    private int[] ofBatch = new int[0];
 
     private void makeRoom(int edges) {
       size = edges;
@@ -390,22 +391,35 @@ final class Reversed {
     neighbours.addClose(copy.source, batch.size());
   }
 
-  /** Reads the edges into one of this rank's buckets, about by source. */
-  void read(int bucket, Edges into) {
-    int size = 0;
+  /**
+   * Reads the edges into some of this rank's buckets, by bucket and then about by source, and
+   * returns where each bucket begins. At full size a batch has under a hundred for one bucket, and
+   * finding them in its columns costs more than reading them.
+   */
+  int[] read(int firstBucket, int count, Edges into) {
+    int[] begins = new int[count + 1];
     for (Batch batch : batches) {
-      size = Math.addExact(size, batch.starts[bucket + 1] - batch.starts[bucket]);
+      for (int i = 0; i < count; i++) {
+        begins[i + 1] += batch.starts[firstBucket + i + 1] - batch.starts[firstBucket + i];
+      }
     }
-    into.makeRoom(size);
-    int at = 0;
+    for (int i = 0; i < count; i++) begins[i + 1] = Math.addExact(begins[i + 1], begins[i]);
+    into.makeRoom(begins[count]);
+    int[] next = begins.clone();
     for (Batch batch : batches) {
-      int from = batch.starts[bucket];
-      int to = batch.starts[bucket + 1];
-      if (from == to) continue;
-      into.listed.coder.read(batch.gaps, from, to, into.source, at);
-      into.listed.coder.read(batch.ends, from, to, into.end, at);
-      batch.addUp(into.source, at, at + to - from);
-      at += to - from;
+      int from = batch.starts[firstBucket];
+      int size = batch.starts[firstBucket + count] - from;
+      if (size == 0) continue;
+      into.ofBatch = IntArrays.grow(into.ofBatch, 2 * size, 0);
+      into.listed.coder.read(batch.gaps, from, from + size, into.ofBatch, 0);
+      into.listed.coder.read(batch.ends, from, from + size, into.ofBatch, size);
+      for (int i = 0, at = 0, length; i < count; next[i++] += length, at += length) {
+        length = batch.starts[firstBucket + i + 1] - from - at;
+        batch.addUp(into.ofBatch, at, at + length);
+        System.arraycopy(into.ofBatch, at, into.source, next[i], length);
+        System.arraycopy(into.ofBatch, size + at, into.end, next[i], length);
+      }
     }
+    return begins;
   }
 }
