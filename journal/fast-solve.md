@@ -25,6 +25,20 @@ About 0.5 s of what is left does not grow with the graph, since samples and heav
 **The idle cores were waiting for memory.** I had expected rank 0's eigenvectors and search, but they take 0.1 s. One thread zeroes a new array and faults its pages in, and all ranks then wait at the next exchange.
 It took half a second whenever one rank was unlucky, and no profile of Java's methods shows it.
 
+## At full size
+
+One round on the five real machines, at 96ec38b1, with cold engines. That is before the repair of the last tile and the shorter last sweep, below.
+
+| Stage | Seconds | CPU s, all five |
+|---|--:|--:|
+| Trees and rings | 2.0 | 20 |
+| Regions | 6.1 | 79 |
+| Purifying, eigenvectors and refinement | 3.8 | 41 |
+| **All, for 32 s and 360** | **11.8** | **139** |
+
+So the model was too hopeful by nearly half, and the aim is just missed. Cores were still idle for a third of that time.
+**The tiles did not hide.** They were 44% of one rank's samples while it wrote rows, and the merge ended 35 s after the last byte. So about 12 s of them still follow the last page, under another name.
+
 ## Tiles before the graph is whole
 
 A tile needed the trees, the rings, and a gauge of all ranks' blocks. Now it leaves out leaves and very long rows by their length alone, and gauges the blocks in its own first rows. Rings and trees are masked afterwards.
@@ -43,9 +57,10 @@ Since tiles now compete with the rows for the hub's cores, their CPU still count
 | Before | 310 |
 | Entries sifted in five short loops, not one with seven arrays (753f9192) | 265 |
 | … and four tallies in turn, so that a row need not wait for the last one's sum | The same; dropped |
+| … and the last sweep only for rows whose label differs from that of their 64 | A tenth less, and an ARI of .9910 for .9903 |
 | Half as many rows for a patch's links | About 25 less, but a noisier ARI; dropped |
 
-Three sweeps are two fifths of the rest, the copy a third, and patches a quarter.
+Before that last change, sweeps were two fifths, the copy a third, and patches a quarter.
 
 ## Other hints
 

@@ -1,7 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
 import org.crosscut.graph.Rows;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.tuning.Tuning;
@@ -94,7 +93,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
       return Found.NOTHING;
     }
     // Chance parts had split each row's votes for its own community.
-    graph.sweep(DoubleStream.generate(() -> 1).limit(count).toArray());
+    graph.sweepStrays(count);
     double kept = Siblings.of(graph, count).keptShare();
     if (kept >= CLEAR_SHARE) {
       // One region that has flooded a bank's faint communities keeps everything too.

@@ -34,6 +34,8 @@ final class TileGraph {
 
   private static final double FEWEST_AT_HOME = 0.25;
 
+  private static final int MOST_STRAYS = 12;
+
   /** One row in so many shows what the regions keep. */
   private static final int MEASURED_ROW = 16;
 
@@ -326,6 +328,20 @@ final class TileGraph {
    *     votes
    */
   int sweep(double[] appeal) {
+    return sweep(appeal, false);
+  }
+
+  /**
+   * The same among so many whole communities. Where nearly all of 64 rows are in one, the order
+   * confirms their votes, and only the others vote again.
+   */
+  void sweepStrays(int regions) {
+    double[] appeal = new double[regions];
+    Arrays.fill(appeal, 1);
+    var _ = sweep(appeal, true);
+  }
+
+  private int sweep(double[] appeal, boolean onlyStrays) {
     long[] tally = new long[1 << LABEL_BITS];
     int[] factor = new int[tally.length];
     for (int region = 0; region < appeal.length; region++) {
@@ -337,10 +353,33 @@ final class TileGraph {
         Arrays.fill(tally, 0, OFFSET + appeal.length, 0);
       }
       int to = Math.min(rows, from + Long.SIZE);
-      count(start[from], start[to], (long) (from % Graph.PAGE_ROWS) << STAMP_SHIFT, tally, factor);
-      moves += move(from, to);
+      long strays = onlyStrays ? strays(from, to) : -1;
+      if (Long.bitCount(strays) > MOST_STRAYS) {
+        moves += poll(from, to, tally, factor);
+        continue;
+      }
+      for (; strays != 0; strays &= strays - 1) {
+        int v = from + Long.numberOfTrailingZeros(strays);
+        moves += poll(v, v + 1, tally, factor);
+      }
     }
     return moves;
+  }
+
+  /** Marks those of up to 64 rows at home that differ from most, or at least very many. */
+  private long strays(int from, int to) {
+    int third = (to - from) / 3;
+    int usual = label[from] == label[from + third] ? label[from] : label[from + 2 * third];
+    long strays = 0;
+    for (int v = from; v < to; v++) {
+      strays |= (label[v] != usual && label[v] != Regions.OUT ? 1L : 0L) << v;
+    }
+    return usual == Regions.FREE ? -1 : strays;
+  }
+
+  private int poll(int from, int to, long[] tally, int[] factor) {
+    count(start[from], start[to], (long) (from % Graph.PAGE_ROWS) << STAMP_SHIFT, tally, factor);
+    return move(from, to);
   }
 
   /**
