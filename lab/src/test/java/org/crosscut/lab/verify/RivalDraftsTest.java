@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Graphs with several kinds of good partition, first nights and later ones. */
 class RivalDraftsTest {
   /** Which seeds show such a break changes with any rounding, so its test goes on to the first. */
-  private static final int SEEDS_OF_A_RARE_BREAK = 100;
+  private static final int SEEDS_OF_A_RARE_BREAK = 400;
 
   @TempDir Path folder;
 
