@@ -94,3 +94,21 @@ gains a few collectives and a sum for each account that refinement judges, and l
   If none of them finds k communities, the hub also makes the textbook and the regularized run on its sample, provided that their vectors fit in 16 MiB and the sample is sparse. That is up to about 8,700 accounts at k = 20.
   It takes one of those if that is well within every bound of the Quality promise, and none of its own is. It never takes a textbook run that fuses the communities.
 - For the manual's [table of broken promises](../docs/methods.md#limits), the banks' samples at ε = 0.5 were solved as at the hub, and refined on the whole graph. Of the larger graphs, 48 have 120 to 960 communities.
+
+## Runs that fuse faint communities
+
+A change in the banks' samples made a test with 40% mixing at ε = 0.99 fail, with .9499 of the planted grain. It had passed by luck: of 12 rounds on that graph, 2 broke at 8e1e7e7a, and over half fused communities.
+
+- **The choice preferred fused runs.** They have the lowest conductances, and so set the bar, and a loss of grain was weighed against an eighth. Where k are planted the promise allows a twentieth.
+  Now the chosen run is held by that against rivals with more communities, unless those use over 0.8 of an allowance.
+- **Often no run parted them.** Such pairs had a firmness of .31 to .37, where halving asked for .36 to .39. A sample makes them fainter, so the runs that lean to small clusters now ask for .08 less.
+
+| The same 12 rounds | Breaks | Least share of the planted grain | Mean ARI |
+|---|--:|--:|--:|
+| Before | 4 | .940 | .813 |
+| With the first change | 1 | .950 | .883 |
+| With both | 0 | .980 | .895 |
+
+On 200 new small hard graphs at the default ε, 197 kept their labels, and the other three gained .03 to .15 of ARI.
+
+The known break beside a giant is not cured. It showed in none of the first 100 seeds and in 6 of the next 400, so its test now goes on for up to 400.

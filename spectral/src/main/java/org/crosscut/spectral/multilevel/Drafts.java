@@ -131,18 +131,18 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   }
 
   /** How many of the chosen communities {@link #halved} would halve. */
-  int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
-    return halve(draft, chosen, new int[graph.slots()], effort, seed) - draft.communities();
+  int halvesAmong(Draft draft, boolean[] chosen, long seed) {
+    return halve(draft, chosen, new int[graph.slots()], seed) - draft.communities();
   }
 
   /** Labels the chosen voters with their communities or halves. Returns the number of labels. */
-  private int halve(Draft draft, boolean[] chosen, int[] label, Effort effort, long seed) {
+  private int halve(Draft draft, boolean[] chosen, int[] label, long seed) {
     progress.stage("halve");
     long[] voters = Marks.filter(voters(), v -> chosen[draft.community()[v]]);
     Vertices.setAll(
         label, graph.owned(), v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
     graph.refresh(label);
-    return Halving.labelInPlace(votes.graph(), label, draft.communities(), effort.firmness(), seed);
+    return Halving.labelInPlace(votes.graph(), label, draft.communities(), tuning.firmness(), seed);
   }
 
   /**
@@ -198,7 +198,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   Optional<Finer> halved(Draft draft, boolean[] chosen, Effort effort, long seed) {
     int[] label = new int[graph.slots()];
     int[] community = draft.community();
-    int count = halve(draft, chosen, label, effort, seed);
+    int count = halve(draft, chosen, label, seed);
     if (count == draft.communities()) {
       return Optional.empty();
     }

@@ -63,8 +63,9 @@ public final class Multilevel implements AutoCloseable {
   /**
    * @param wasInDoubt whether the first draft was
    * @param fitsK whether each cluster is a community or a ring, and none only uses up a label
+   * @param communities the clusters that are such
    */
-  record Outcome(Solution solution, boolean wasInDoubt, boolean fitsK) {}
+  record Outcome(Solution solution, boolean wasInDoubt, boolean fitsK, int communities) {}
 
   private Multilevel(
       Graph graph,
@@ -179,7 +180,7 @@ public final class Multilevel implements AutoCloseable {
     if (!isInDoubt) {
       int weak = seeded.draft().verdict().chance();
       return new Outcome(
-          new Solution(finished(seeded), islands.count(), weak, false, false), false, true);
+          new Solution(finished(seeded), islands.count(), weak, false, false), false, true, k);
     }
 
     Drafts drafts = withPaths();
@@ -199,7 +200,7 @@ public final class Multilevel implements AutoCloseable {
     int[] label = finished(best);
     boolean fitsK =
         best.draft().communities() == k && !hasPieceOfChain(label, best.drafts().core());
-    return new Outcome(tested(label), true, fitsK);
+    return new Outcome(tested(label), true, fitsK, best.draft().communities());
   }
 
   /** Whether some cluster is no ring, and has too few accounts outside chains for a community. */
@@ -308,7 +309,7 @@ public final class Multilevel implements AutoCloseable {
               draft,
               ~salt,
               some ->
-                  drafts.halvesAmong(before, some, effort, salt)
+                  drafts.halvesAmong(before, some, salt)
                       >= effort.doubtfulShare() * effort.triedCommunities())) {
         return new Entry(drafts, draft, true);
       }

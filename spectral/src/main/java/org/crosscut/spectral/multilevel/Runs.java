@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.function.ToDoubleFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,10 +48,16 @@ public final class Runs {
   /** Beyond this share of the allowance on a sample, a bound may break on the whole graph. */
   private static final double SAFE_STRAIN = 0.5;
 
+  /** Against a run that has fused communities, which the centralized one seldom does. */
+  private static final double BEARABLE_STRAIN = 0.8;
+
+  private static final double LOST_PLANTED_GRAIN = 0.05;
+
   private final Graph graph;
   private final List<Run> runs = new ArrayList<>();
 
-  private record Run(Solution solution, Standing standing) {}
+  /** An independent run is taken to have k communities. */
+  private record Run(Solution solution, Standing standing, int communities) {}
 
   private Runs(Graph graph) {
     this.graph = graph;
@@ -77,23 +84,23 @@ public final class Runs {
       if (run == 0 && !outcome.wasInDoubt()) {
         return outcome.solution();
       }
-      all.add(outcome.solution(), k);
+      all.add(outcome.solution(), k, outcome.communities());
       fitsK |= outcome.fitsK();
     }
     Run safest = all.safest();
     Optional<IndependentRuns> others =
         fitsK ? Optional.empty() : IndependentRuns.ifCheap(graph, islands, k, seed);
     if (others.isEmpty()) {
-      return safest.solution;
+      return all.unfused(safest, all.runs).solution;
     }
     int own = all.runs.size();
-    all.add(Multilevel.tested(graph, survey, islands, k, others.get().regularized()), k);
+    all.add(Multilevel.tested(graph, survey, islands, k, others.get().regularized()), k, k);
     int[] textbook = others.get().textbook();
     if (!Standing.fusesCommunities(graph, textbook, k)
         && !Standing.measure(graph, textbook, k).isScraps(all.runs.get(own).standing.grain())) {
-      all.add(Multilevel.tested(graph, survey, islands, k, textbook), k);
+      all.add(Multilevel.tested(graph, survey, islands, k, textbook), k, k);
     }
-    return all.heldAgainstIndependent(safest, own).solution;
+    return all.unfused(all.heldAgainstIndependent(safest, own), all.runs.subList(0, own)).solution;
   }
 
   /** The corners show whether a choice is close, and later runs may find a way between. */
@@ -102,8 +109,8 @@ public final class Runs {
     return Tuning.leaning(lean * (run & 1), lean * (run >> 1 & 1));
   }
 
-  private void add(Solution solution, int k) {
-    runs.add(new Run(solution, Standing.measure(graph, solution.label(), k)));
+  private void add(Solution solution, int k, int communities) {
+    runs.add(new Run(solution, Standing.measure(graph, solution.label(), k), communities));
   }
 
   private static Bar bar(List<Run> runs) {
@@ -134,6 +141,30 @@ public final class Runs {
         .filter(run -> bar.strain(run.standing) <= SAFE_STRAIN)
         .findFirst()
         .orElse(chosen);
+  }
+
+  /**
+   * Runs that fuse faint communities have the lowest conductances, and so set the bar. But where k
+   * communities are there, the promise allows far less of their grain to be lost. So the choice is
+   * held by that against the rivals that have found more, and are well within the bounds.
+   */
+  private Run unfused(Run chosen, List<Run> rivals) {
+    Bar bar = bar(runs);
+    List<Run> field =
+        Stream.concat(
+                Stream.of(chosen),
+                rivals.stream()
+                    .filter(run -> run.communities > chosen.communities)
+                    .filter(run -> bar.strain(run.standing) <= BEARABLE_STRAIN))
+            .toList();
+    double grain = bar(field).grain();
+    ToDoubleFunction<Run> loss = run -> (1 - run.standing.grain() / grain) / LOST_PLANTED_GRAIN;
+    return loss.applyAsDouble(chosen) <= SAFE_STRAIN
+        ? chosen
+        : Collections.min(
+            field,
+            Comparator.comparingDouble(run ->
+                Math.max(bar.strain(run.standing), loss.applyAsDouble(run))));
   }
 
   private static Run nearest(List<Run> runs, Bar bar) {

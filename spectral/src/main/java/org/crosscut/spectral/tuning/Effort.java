@@ -14,7 +14,6 @@ import org.crosscut.graph.Graph;
  * @param mostRecuts of one draft
  * @param leastRecutGain as a share of the objective
  * @param mostHalvings of one draft, each of all its communities
- * @param firmness the mean square of the beliefs in a large community from which it is really two
  * @param mostUnseenCouples halving may overlook a few fused communities, but not more than this
  * @param leastGain the share more merit that a later draft needs, so that near ties fall alike in
  *     all runs
@@ -27,7 +26,6 @@ public record Effort(
     int mostRecuts,
     double leastRecutGain,
     int mostHalvings,
-    double firmness,
     int mostUnseenCouples,
     double leastGain) {
   public static final Effort DEFAULT =
@@ -39,7 +37,6 @@ public record Effort(
           /* mostRecuts= */ 2,
           /* leastRecutGain= */ 0.005,
           /* mostHalvings= */ 3,
-          /* firmness= */ 0.3,
           /* mostUnseenCouples= */ 15,
           /* leastGain= */ 0.03);
 

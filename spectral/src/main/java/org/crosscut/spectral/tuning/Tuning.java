@@ -46,6 +46,7 @@ package org.crosscut.spectral.tuning;
  * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
  *     votes
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
+ * @param firmness the mean square of the beliefs in a large community from which it is really two
  * @param cellsACluster made from the sketch
  * @param evenness the power of a cluster's size by which an account at a chain's end divides its
  *     votes for it, where those are close
@@ -98,6 +99,7 @@ public record Tuning(
     double leastPrice,
     double welcomeShare,
     double blurredShare,
+    double firmness,
     int cellsACluster,
     double evenness,
     boolean cutsHalfChains,
@@ -114,7 +116,7 @@ public record Tuning(
    *
    * @param toSmall small clusters before large ones, and tight sets before pieces. A sample tips
    *     this the other way: its edges are fewer and heavier than its graph's, which flatters pieces
-   *     of a community.
+   *     of a community, and makes two close ones fainter.
    * @param toMoney what a cluster keeps of its money before what it keeps of its votes
    */
   public static Tuning leaning(double toSmall, double toMoney) {
@@ -159,6 +161,7 @@ public record Tuning(
         /* leastPrice= */ 0.1,
         /* welcomeShare= */ 0.25,
         /* blurredShare= */ 0.33,
+        /* firmness= */ 0.3 - 0.08 * toSmall,
         /* cellsACluster= */ 8,
         /* evenness= */ toSmall,
         /* cutsHalfChains= */ toSmall > 0,

@@ -20,7 +20,6 @@ import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
-import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +70,7 @@ class HalvingTest {
                 int[] given = Vertices.map(town.length, v -> Math.max(town[v] / 2, town[v] - 2));
                 assertEquals(
                     8,
-                    Halving.labelInPlace(votes.graph(), given, 6, Effort.DEFAULT.firmness(), salt));
+                    Halving.labelInPlace(votes.graph(), given, 6, Tuning.DEFAULT.firmness(), salt));
                 return given;
               });
       assertEquals(8, Arrays.stream(label).distinct().count(), "seed " + seed);
@@ -97,7 +96,7 @@ class HalvingTest {
     Graph graph = whole(3 * size, edges);
     Votes votes = Votes.of(graph, Survey.of(graph), 3, Tuning.DEFAULT);
     int[] given = Vertices.map(3 * size, v -> v / size / 2);
-    int count = Halving.labelInPlace(votes.graph(), given, 2, Effort.DEFAULT.firmness(), 1);
+    int count = Halving.labelInPlace(votes.graph(), given, 2, Tuning.DEFAULT.firmness(), 1);
     assertEquals(3, count);
     assertTrue(together(given, size) > 0.9);
   }
