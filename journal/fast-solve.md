@@ -36,7 +36,7 @@ One round on the five real machines, at 96ec38b1, with cold engines. That is bef
 | Purifying, eigenvectors and refinement | 3.8 | 41 |
 | **All, for 32 s and 360** | **11.8** | **139** |
 
-So the model was too hopeful by nearly half, and the aim is just missed. Cores were still idle for a third of that time.
+A round with that repair, also cold, took 12.6 s and 135 CPU seconds, with regions unchanged. So the model was too hopeful by nearly half, and the aim is just missed. Cores were still idle for a third of that time.
 **The tiles did not hide.** They were 44% of one rank's samples while it wrote rows, and the merge ended 35 s after the last byte. So about 12 s of them still follow the last page, under another name.
 
 ## Tiles before the graph is whole
@@ -107,5 +107,6 @@ After two sweeps of refinement the first graph, at a quarter of the size, has .9
 
 ## Left to do
 
-- Components still read all rows after the last page, and make an array by slot: about 2 s. A tile's region is connected, so only the other rows would need the flood.
+- Regions are half of the real solve, and most of them the first vote. Far labels and lone rows cost more on those machines than the model knew.
+- Components still read all rows after the last page, and make an array by slot: 5 s at full size. A tile's region is connected, so only the other rows would need the flood.
 - A tile could keep its lone rows decoded for their vote, which is about 1 s.

@@ -1,11 +1,11 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.function.ToDoubleFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
@@ -163,8 +163,8 @@ public final class Runs {
         ? chosen
         : Collections.min(
             field,
-            Comparator.comparingDouble(run ->
-                Math.max(bar.strain(run.standing), loss.applyAsDouble(run))));
+            Comparator.comparingDouble(
+                run -> Math.max(bar.strain(run.standing), loss.applyAsDouble(run))));
   }
 
   private static Run nearest(List<Run> runs, Bar bar) {
