@@ -59,7 +59,7 @@ The merchant's rows are not copied, so its difference is the machine's noise. A 
 ## Limits
 
 - Sums are filed by payer, so an account's statement lacks what customers of its own bank paid it without a time.
-- An id by account is found only with its payer, at the payer's bank. That of a non-member's payment is not found, since its name holds the payer.
+- An id by account, or that of a non-member's payment, is found only with its payer, which is part of its name. One from the payee's statement, with ids by account, is not found.
 - A row that comes again with only another time is a repeat, and keeps its first time.
 - The files are checksummed and erased like the others. No file of the ledger is encrypted.
 - At 7,000 timed rows a second the files take 13 GB a day, and after 14 days their index takes 55 MB of heap. Both are reckoned from 12.4 bytes a record.

@@ -129,6 +129,19 @@ class TracesTest {
   }
 
   @Test
+  void whatANonMemberPaidIsFoundByItsIdAndPayer() {
+    banks.save("south", new Row("f1", "elsewhere,f-victim", "south,f-first", "800", 0));
+    banks.pay(new Row("f2", "south,f-first", "west,f-second", "780", 10));
+    Map<String, String> other = Map.of("transaction_id", "f1", "account", "f-other", "reason", "x");
+    assertEquals(404, start("south", "f", other).status());
+    Map<String, String> report =
+        Map.of("transaction_id", "f1", "account", "f-victim", "reason", "x");
+    String trace = start("south", "f", report).orFail().json().path("id").asString();
+    banks.awaitAlerts("west", trace, "f-second 2 south 780");
+    assertEquals(List.of("f-first 1  800"), banks.alerts("south", trace));
+  }
+
+  @Test
   void aReportIsJudgedAuditedAndStartedOnce() {
     banks.pay(new Row("c1", "north,c-victim", "south,c-mule", "700", 0));
     Map<String, String> report = Map.of("transaction_id", "c1", "reason", "report 77");

@@ -41,7 +41,7 @@ final class IdSearch {
   }
 
   List<Saved> find(byte @Nullable [] payer) {
-    List<Saved> plain = find(List.of(name(Set.of(), "", 0, new AccountId())));
+    List<Saved> plain = find(List.of(name(Set.of(), "", 0, new AccountId())), null);
     if (!plain.isEmpty() && payer == null) return plain;
     Set<String> sources = new TreeSet<>(ledger.profiles().keySet());
     sources.add(Terms.DEFAULT_SOURCE);
@@ -49,7 +49,7 @@ final class IdSearch {
     List<Transfer> names = new ArrayList<>();
     addNames(names, sources, new AccountId());
     if (payer != null) addNames(names, sources, AccountId.of(payer));
-    return find(names);
+    return find(names, payer);
   }
 
   private void addNames(List<Transfer> names, Set<String> sources, AccountId payer) {
@@ -79,12 +79,16 @@ final class IdSearch {
     return row;
   }
 
-  private List<Saved> find(List<Transfer> names) {
+  private List<Saved> find(List<Transfer> names, byte @Nullable [] payer) {
     NameSlots slots = new NameSlots(state.names, names.size());
     Map<Integer, Integer> payerBanks = new LinkedHashMap<>();
     int banks = ledger.members().names().size();
     for (Transfer name : names) {
       payerBanks.put(slots.add(name, NameSlots.space(Role.OWNED, 0)), 0);
+      if (payer != null) {
+        int tag = Books.payerTag(payer, 0, payer.length);
+        payerBanks.put(slots.add(name, NameSlots.space(Role.FROM_OUTSIDER, tag)), 0);
+      }
       for (int bank = 0; bank < banks; bank++) {
         payerBanks.put(slots.add(name, NameSlots.space(Role.MIRROR, bank)), bank);
       }

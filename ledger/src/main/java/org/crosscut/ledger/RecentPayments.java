@@ -94,9 +94,9 @@ public final class RecentPayments {
 
   /**
    * The payments that stand under an id, oldest first. There may be several, since each bank and
-   * some sources and days have their own ids. Those of what non-members paid are not found.
+   * some sources and days have their own ids.
    *
-   * @param payer an account here, without which ids by account are not found
+   * @param payer without it, ids by account and those of what non-members paid are not found
    */
   public List<Payment> withId(String transactionId, @Nullable String payer) {
     IdSearch search = new IdSearch(ledger, transactionId);

@@ -14,6 +14,7 @@ import org.crosscut.base.Levels;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.trace.Party;
 import org.crosscut.ledger.trace.Payment;
 import org.crosscut.ledger.trace.Statement;
 import org.crosscut.protocol.Json;
@@ -166,7 +167,7 @@ record Starts(
   private Payment find(String transaction, Request request) {
     List<Payment> all =
         ledger.recent().withId(transaction, request.account).stream()
-            .filter(one -> request.account == null || isOwnEnd(request.account, one))
+            .filter(one -> request.account == null || isEnd(request.account, one))
             .filter(one -> request.since == null || one.latest() >= request.since)
             .toList();
     List<Payment> owned = all.stream().filter(one -> one.payer().bank() == bank()).toList();
@@ -174,7 +175,7 @@ record Starts(
     if (meant.isEmpty()) {
       throw new ApiError(
           404,
-          "this bank has no payment that stands under that id. With ids by account, add the payer's as account. If it is old, has no id or came from a non-member, give only the account");
+          "this bank has no payment that stands under that id. If ids are by account, or it came from a non-member, add the payer's as account. If it is old or has no id, give only an account here");
     }
     if (meant.size() > 1) {
       throw new ApiError(
@@ -184,9 +185,11 @@ record Starts(
     return meant.getFirst();
   }
 
-  private boolean isOwnEnd(String account, Payment payment) {
-    return Stream.of(payment.payer(), payment.payee())
-        .anyMatch(end -> end.bank() == bank() && end.account().equals(account));
+  /** What a non-member paid is found only by its payer. */
+  private boolean isEnd(String account, Payment payment) {
+    return payment.payer().equals(Party.OUTSIDER)
+        || Stream.of(payment.payer(), payment.payee())
+            .anyMatch(end -> end.bank() == bank() && end.account().equals(account));
   }
 
   private String ownEnd(Payment payment) {
