@@ -139,7 +139,7 @@ class NewerFormatTest {
     String said = scene.log(node).substring(logged).lines().toList().getLast();
     // These are written in an older version until the level rises.
     int newest =
-        Map.of("crosscut.transfers", 8, "crosscut.ledger", 10)
+        Map.of("crosscut.transfers", 8, "crosscut.ledger", 11)
             .getOrDefault(envelope.format(), envelope.version());
     String versions =
         "%s is in a newer format: \"%s\" has version %d, and this release reads up to version %d"
