@@ -116,6 +116,19 @@ Outside rounds that percentile was 16 to 26 ms, but about 200 in the feed's firs
 A range sent the other 73 to 82 MB, and waited for it 0.5 to 1.5 s. Heaps peaked at 440 to 650 MB for a range and 610 for the speaker, garbage included.
 With 100,000 accounts, where one engine does all, `run` took 19.7 to 20.4 s at 90f52ade, and 19.2 to 19.8 in release 0.6. That is 2% slower, and was not traced.
 
+### Acknowledgments
+
+The engine's collector ran at nice 0, or at -4 as root, and now runs at 5. In alternating runs of that kind, 3bfd6b6e against its parent, the median of fifteen such percentiles fell from 37 to 32 ms, and the worst from 60 to 44.
+A first trial had shown 25 to 40 falling to 17 to 22, but its nodes were warming up meanwhile. Their own collectors pause for 10 to 20 ms every few seconds.
+
+At full size the causes were others. Of the batches that took over 25 ms, 56% fell in seconds when the host withheld a tenth of the cores. Another 37% fell in seconds with over 100 major page faults in the node: a range's reading had pushed the ledger's accounts out of the cache.
+A feed comes to each of their pages only about twice a minute. So while batches come and its engine works, a voter now touches all those pages every 2 s, if they are under a fifth of its memory. Locking them would need a privilege. **That change's gain has not been measured.**
+
+### A slow range
+
+With three of their four cores, all engines together made a round take 8.2 to 8.9 s, where it had taken 7.4 to 8.2. A range that is so slow is waited for: the other would take twice as long alone, so it takes over only from one that is under half as fast.
+Moving single tiles to the faster range was not built. It needs both districts at both, and the search for slow modes is a district's.
+
 ### How the speaker and the ranges meet
 
 | Option | Verdict |

@@ -183,6 +183,11 @@ public final class Books implements AutoCloseable {
     return dictionary.has(prefix);
   }
 
+  /** As {@link Dictionary#keepCached}. */
+  long keepCached(long mostBytes) {
+    return dictionary.keepCached(mostBytes);
+  }
+
   /** What was interned for an account. */
   public byte[] record(int account) {
     return dictionary.get(account);

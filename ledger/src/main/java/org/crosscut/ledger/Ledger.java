@@ -343,6 +343,11 @@ public final class Ledger implements AutoCloseable {
     return state.books.accounts().find(members().self(), account) >= 0;
   }
 
+  /** Keeps the accounts' files in the system's cache for now, if they have at most so many bytes. */
+  public void keepAccountsCached(long mostBytes) {
+    var _ = state.books.keepCached(mostBytes);
+  }
+
   /** How many accounts it knows, at this bank and others. */
   public int accounts() {
     return state.books.accountCount();

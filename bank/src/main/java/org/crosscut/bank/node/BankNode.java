@@ -64,6 +64,7 @@ public final class BankNode {
       node.repeat("sweep", TIDY_EVERY, () -> sweep(voter, ledger));
       VoterService service = new VoterService(ledger, voter.files(), tables);
       service.serve(node);
+      AccountsCache.start(node, ledger);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       FlowFiles flowFiles = new FlowFiles(voter.files());
       ServedClusterings servedClusterings =

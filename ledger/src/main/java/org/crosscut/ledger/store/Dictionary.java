@@ -1,5 +1,8 @@
 package org.crosscut.ledger.store;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.lang.foreign.MemorySegment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -36,6 +39,8 @@ public final class Dictionary implements AutoCloseable {
 
   /** Beyond this the thread that adds saves them itself, which bounds memory by slowing it. */
   private static final int MAX_WAITING_TABLES = 2;
+
+  private static final long TOUCHED_BYTES = 1 << 20;
 
   private final Scratch scratch;
   private final int recentRecords;
@@ -332,6 +337,50 @@ public final class Dictionary implements AutoCloseable {
     for (int i = from; i < to; i++) {
       hashes[i] = ByteHash.of(seed, source, ranges[2 * i], ranges[2 * i + 1]);
     }
+  }
+
+  /**
+   * Touches every page of its files, unless they are larger than {@code mostBytes}, and returns how
+   * many bytes that was. A feed comes to each too seldom for the system to keep it, while a round
+   * streams gigabytes through the cache (journal/divided-bank.md).
+   */
+  public long keepCached(long mostBytes) {
+    long all = read(() -> mapped().mapToLong(MemorySegment::byteSize).sum());
+    if (all > mostBytes) return 0;
+    long touched = 0;
+    for (int file = 0; file < pages.all().length + index.runs().length; file++) {
+      for (long at = 0, step = 1; step > 0; at += step) {
+        step = touch(file, at);
+        touched += step;
+      }
+    }
+    return touched;
+  }
+
+  /** A little at a time, since whoever replaces a file waits for its readers. */
+  private long touch(int file, long from) {
+    return read(() -> {
+      MemorySegment bytes = mapped(file);
+      long length = Math.clamp(bytes.byteSize() - from, 0, TOUCHED_BYTES);
+      if (length > 0) bytes.asSlice(from, length).load();
+      return length;
+    });
+  }
+
+  private Stream<MemorySegment> mapped() {
+    return IntStream.range(0, pages.all().length + index.runs().length).mapToObj(this::mapped);
+  }
+
+  /** Pages, and then runs. It is empty for one that is in the heap, or has gone. */
+  private MemorySegment mapped(int file) {
+    Page[] all = pages.all();
+    HashRun[] runs = index.runs();
+    if (file < all.length) {
+      return all[file] instanceof PageFile page ? page.mapped() : MemorySegment.NULL;
+    }
+    return file - all.length < runs.length && runs[file - all.length] instanceof HashFile run
+        ? run.mapped()
+        : MemorySegment.NULL;
   }
 
   private <T> T read(Supplier<T> reading) {

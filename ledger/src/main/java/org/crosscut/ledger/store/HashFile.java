@@ -204,6 +204,10 @@ final class HashFile implements HashRun {
     return file;
   }
 
+  MemorySegment mapped() {
+    return lines;
+  }
+
   long fileBytes() {
     return lines.byteSize();
   }

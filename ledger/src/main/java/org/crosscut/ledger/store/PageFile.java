@@ -62,6 +62,10 @@ final class PageFile implements Page {
         out -> BlockFile.write(FORMAT, VERSION, parts.length, part -> parts[part], out));
   }
 
+  MemorySegment mapped() {
+    return bytes;
+  }
+
   @Override
   public int size() {
     return stemsStart / Long.BYTES;

@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -138,6 +139,27 @@ class DictionaryTest {
     assertMemoAgrees(all, first);
     intern(all.subList(20_000, 30_000));
     assertMemoAgrees(all, dictionary.prefix());
+  }
+
+  @Test
+  void itsFilesAreKeptCachedIfTheyFitAlsoWhileTheyAreReplaced() throws IOException {
+    List<String> records = numbered(0, 2 * Page.RECORDS);
+    AtomicBoolean isOver = new AtomicBoolean();
+    Dictionary changing = dictionary;
+    CompletableFuture<?> keeper =
+        CompletableFuture.runAsync(() -> {
+          while (!isOver.get()) changing.keepCached(Long.MAX_VALUE);
+        });
+    for (int from = 0; from < records.size(); from += 4096) intern(records.subList(from, from + 4096));
+    while (!dictionary.isTidy()) LockSupport.parkNanos(1_000_000);
+    isOver.set(true);
+    keeper.join();
+
+    long stored = Disk.bytesUnder(restore());
+    long touched = dictionary.keepCached(stored);
+    assertTrue(touched > 0.9 * stored && touched <= stored, touched + " of " + stored);
+    assertEquals(0, dictionary.keepCached(touched - 1));
+    assertEquals(List.of(), reported);
   }
 
   private void assertMemoAgrees(List<String> records, Prefix prefix) {
