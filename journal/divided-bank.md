@@ -3,7 +3,7 @@
 **Problem.** A full-size bank has 44 million accounts, 58 million ghosts and 667 million pairs. [One voter did all its work](where-the-time-goes.md), and its link carried nothing for 100 s.
 Teams did not help, since each rank repeated the work by account and shipped whole arrays. The aim for a round is 78 s, and the most 120. A fault may cost 60.
 
-**The choice.** Each follower takes half of the accounts. The leader does all that needs names, and searches for flows. Pairs stand on disk as exact sums, in a private order that lasts.
+**The choice.** Each follower takes half of the accounts, and the leader searches for flows. Pairs stand on disk as exact sums, in a private order that lasts.
 Rates are fresh, and each half searches for slow modes alone. **By [the budget](#the-time-budget) that takes 100 to 120 s, if the hub and the close come down to 33, which misses the aim.** Only standing rates would come near it, and we have no sound guard that a real feed would pass.
 
 This entry has the trials behind that choice, and [how the machines are seated](#the-seats). The other parts are [the standing graph](standing-graph.md), [the ledger's tail](ledger-tail.md), [names](speaker.md) and [the close](bank-close.md).
@@ -95,12 +95,12 @@ Elsewhere both followers would then fold all tiles and run one search, and divid
 ## The seats
 
 A bank's team is one seat that does everything, or a *speaker* at rank 0 with one or two *ranges*. It is divided from 20 million pairs on, at level 4, where voters have machines of their own or there are workers.
-The speaker aligns names and searches for flows. The ranges fold, sample, upload and close, and speak with other sites directly through the leader's gateway.
+The speaker searches for flows, and hands in the result. The ranges fold, align names, sample, upload and close, and speak with other sites directly through the leader's gateway.
 
 ### What the division gains
 
 Two banks have 3.5 million accounts and 52 million transfers each, a thirteenth of the full size, with booking dates. Each of the seven nodes is pinned to four cores of a quiet machine with 32, on loopback and one disk. A feed sends each bank 6,500 transfers a second.
-Both columns fold prepared districts, so this is the division's gain alone. They ran alternately, three times each, at d43e68cc and its parent, with `-Dcrosscut.dividedPairs` set for the second.
+Both columns fold prepared districts, so this is the division's gain alone. They ran alternately, three times each, at d43e68cc and its parent, with `-Dcrosscut.dividedPairs` set for the second. The speaker then still aligned the names, on three cores.
 
 | | One voter | Divided |
 |---|--:|--:|
@@ -111,7 +111,7 @@ Both columns fold prepared districts, so this is the division's gain alone. They
 | A bank's CPU seconds in a warm round, feed included | 44 to 57 | 60 to 68 |
 | Acknowledgments at the 99th percentile, in 10 s with rounds, ms | 20 to 29 | **28 to 41** |
 
-Outside rounds that percentile was 16 to 26 ms, but about 200 in the feed's first 10 s, with either seating. **So acknowledgments miss their 25 ms while all three voters compute.** The speaker's loops leave one core free. Ranges take all four, since both go at the slower one's pace, and a free core would cost up to a third more time.
+Outside rounds that percentile was 16 to 26 ms, but about 200 in the feed's first 10 s, with either seating. **So acknowledgments miss their 25 ms while all three voters compute.** Ranges take all four cores, since both go at the slower one's pace, and a free core would cost up to a third more time.
 
 A range sent the other 73 to 82 MB, and waited for it 0.5 to 1.5 s. Heaps peaked at 440 to 650 MB for a range and 610 for the speaker, garbage included.
 With 100,000 accounts, where one engine does all, `run` took 19.7 to 20.4 s at 90f52ade, and 19.2 to 19.8 in release 0.6. That is 2% slower, and was not traced.
@@ -137,8 +137,8 @@ Moving single tiles to the faster range was not built. It needs both districts a
 | The speaker as a third rank of the ranges' team | Its messages are an ordered stream, so it would depend on which range had sent what. Not built. |
 | **A shelf of named values at the leader** | A value is written once, by anyone, and read any number of times. |
 
-The shelf travels as messages to another site do. So the code that lets a team outlive its leader serves it unchanged: ranges give the new leader what they had put, and confirm that the new speaker puts what they had read.
-Its price is that about 400 MB at full size pass through the leader's page cache twice. In one engine the shelf passes references.
+The shelf travels as messages to another site do. So the code that lets a team outlive its leader serves it unchanged: ranges give the new leader what they had put, and confirm what they had read.
+While the speaker aligned the names, 400 MB of them went that way at full size, and one speaker on a slow host held up every bank. So 5b637155 [moved names to the ranges](speaker.md), and only the result is left on the shelf.
 
 ### Faults
 

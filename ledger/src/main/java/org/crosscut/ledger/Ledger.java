@@ -343,7 +343,9 @@ public final class Ledger implements AutoCloseable {
     return state.books.accounts().find(members().self(), account) >= 0;
   }
 
-  /** Keeps the accounts' files in the system's cache for now, if they have at most so many bytes. */
+  /**
+   * Keeps the accounts' files in the system's cache for now, if they have at most so many bytes.
+   */
   public void keepAccountsCached(long mostBytes) {
     var _ = state.books.keepCached(mostBytes);
   }

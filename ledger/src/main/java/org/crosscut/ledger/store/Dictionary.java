@@ -1,13 +1,13 @@
 package org.crosscut.ledger.store;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.lang.foreign.MemorySegment;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;

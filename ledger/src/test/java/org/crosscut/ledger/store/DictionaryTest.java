@@ -1,6 +1,5 @@
 package org.crosscut.ledger.store;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -150,7 +150,8 @@ class DictionaryTest {
         CompletableFuture.runAsync(() -> {
           while (!isOver.get()) changing.keepCached(Long.MAX_VALUE);
         });
-    for (int from = 0; from < records.size(); from += 4096) intern(records.subList(from, from + 4096));
+    for (int from = 0; from < records.size(); from += 4096)
+      intern(records.subList(from, from + 4096));
     while (!dictionary.isTidy()) LockSupport.parkNanos(1_000_000);
     isOver.set(true);
     keeper.join();

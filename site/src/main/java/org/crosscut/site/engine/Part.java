@@ -4,7 +4,7 @@ package org.crosscut.site.engine;
 public enum Part {
   /** The one program that all ranks of its team run. */
   WHOLE,
-  /** A bank's work on names and flows. It is rank 0, and exchanges nothing with the others. */
+  /** A bank's search for flows. It is rank 0, and exchanges nothing with the others. */
   SPEAKER,
   /** A bank's work on pairs. The ranges are a team of their own, numbered from 0. */
   RANGE
