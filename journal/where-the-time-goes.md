@@ -120,3 +120,71 @@ Once a voter was judged slow to answer, and a spare ran beside it for 5 s.
 A bank now works on [three voters, from standing tiles](divided-bank.md), and the hub works under the uploads. None of that has run at full size, or in 16 GiB.
 So, on the same machines, graph and links: does a later round take at most 120 s, what does a round with nothing prepared take, and do acknowledgments keep 25 ms while all three voters compute?
 Only this cluster has the real sizes, memory and disks at both ends of the links.
+
+## The divided bank's first run: 165 s at best, and 258 at worst
+
+**It works in 16 GiB, and halves the round, but misses 120 s.** The bottleneck is now a chain with no single long link: 53 s until pairs leave, 50 s of uploads, and 60 s from the last byte.
+
+| Round | Commit | Prepared | Engines | Seconds | CPU s | Bytes an account | Patched banks | Most withheld from a machine | Acknowledgments in ms: typical, 99%, worst |
+|---|---|---|---|--:|--:|--:|--:|--:|---|
+| 1 | 96ec38b1 | All | New | 258 | 10,400 | 20.6 | 1 | 35%, a speaker | 10, 104, 719 |
+| 2 | 96ec38b1 | All | Warm | **165** | 8,700 | 20.8 | 2 | 19% | 11, 73, 787 |
+| 3 | a123272d | The layout alone | New | 214 | 12,000 | 20.8 | 2 | 12% | 12, 66, 1,037 |
+| 4 | 3eeb5936 | 15 of 18 ranges | New | Over 245 | | | | 34%, and 70% for half a minute | 14, 352, 7,074 |
+
+The first three had exact cuts. The second was scored: a Rand index of 0.9990, and all 200 rings. The fourth was in its rings when the machines were given back, so its end was not seen.
+In the first two, two followers were still preparing their second district, and Flight Recorder ran on four machines. In the second, stacks were also sampled on five.
+
+**Hosts withheld 4 to 13% of the cores, and it moved.** A machine's loss in three minutes predicted the next three (a correlation of 0.66), and hardly those twelve minutes later (0.18).
+Six that lost 15 to 45% were replaced during the load, and at least two of the new ones later lost as much. So replacing helps little, and **a round must expect two or three starved machines in 32**.
+
+Three feeders a bank loaded it in 5 to 11 minutes. A layout took 77 to 118 s, and 150 to 230 CPU s. A district took 62 to 158 s, and 115 to 270 CPU s; its files have 2.6 GB. All ranges were ready at most five minutes after their bank's load.
+
+The tables are of the second round, which is 4.2 times the limit.
+
+| Phase ends, in seconds from the request | Half | 90% | Last | CPU s a machine | Why the last was last |
+|---|--:|--:|--:|--:|---|
+| Ranges fold | 9 | 11 | 12 | 13 | Withheld cores |
+| Speakers hash and align | 26 | 27 | 27 | | Waiting for the slowest, beside flows |
+| Resistances | 29 | 33 | 36 | 51 | A fifth more CPU |
+| Seats reach the ranges | 32 | 35 | 40 | | Their speaker |
+| Two swaps, draw and fit; pairs leave from about 53 | 66 | 73 | 74 | 67 | Its host withheld 18% |
+| Measurement, and the rest of the upload | 89 | 100 | 103 | 54 | The same |
+| Table of labels | 99 | 112 | 120 | 22 | The same |
+| **The hub merges**, from 88 | 124 | 124 | 124 | 126 | Its host withheld 17% |
+| It finds components, and solves | 144 | 144 | 144 | 40 | Its ranks keep step |
+| It sends labels and holds | 154 | 155 | 155 | 22 | Withheld cores |
+| Banks refine | 157 | 158 | 160 | 18 | Waiting for the holds |
+| Flows, beside all this | 160 | 161 | 161 | 195 | Waiting for the slowest speaker, and the hub |
+| Sums, rings and publication | 164 | 165 | 165 | 10 | |
+
+| Cores, the whole round | Computing | The node itself | Sending | Disk | Withheld by the host | Idle | Waiting for |
+|---|--:|--:|--:|--:|--:|--:|---|
+| The 18 ranges | 36% | 7% | 2% | 1% | 5% | 45% | The hub, for 41 s; the peers' support, for 12 |
+| The 9 speakers | 32% | 9% | 3% | 1% | 6% | 47% | The slowest bank's scan for flows |
+| The hub's 5 | 29% | 6% | 3% | 0% | 5% | 53% | Uploads |
+
+Ranges cost 4,300 CPU s, speakers 1,900, the hub's engines 1,000 and all nodes 1,600. Heaps peaked at 5.7, 4.5 and 8.7 GB, and resident memory at 9.7, 5.0 and 12.5 GiB. A range read 6.5 GB from disk.
+
+**What follows from it, in order.**
+
+1. **One starved speaker cost the first round about 90 s.** Its engine got 1.2 cores, and flows took them from the names. All banks waited for its alignment until 71 s, its support until 100, and its scan until 205. Names have since moved to the ranges.
+2. The hub's merge takes 35 to 44 s, and begins only when every bank's far parts are in. Under the uploads its cores are 70% idle.
+3. Flows took 52 s from the banks' meeting, mostly on one core.
+4. Banks waited 5 s for the hub's holds. At its busiest a range uses only 2.0 to 2.6 cores in most stages.
+
+### Why acknowledgments are slow
+
+With no round they took 9 ms, and 66 at the 99th percentile. Each second of the first two rounds was classed by the leader and the voter that took the batch, in the first row that fits.
+
+| Second with | Share of batches | Share of those over 25 ms | Typical, 99% in ms |
+|---|--:|--:|---|
+| Over 100 major faults in a node | 33% | 37% | 11, 151 |
+| A tenth or more of the cores withheld | 24% | 56% | 15, 129 |
+| A node's pause of 15 ms or more | 2% | 2% | 11, 56 |
+| An fsync of 15 ms or more | 1% | 1% | 10, 215 |
+| 3 to 10% withheld | 19% | 3% | 9, 28 |
+| None of these | 22% | 1% | 8, 18 |
+
+So a busy engine alone does little harm: beside one, the last row has 21 ms. **The faults are ours.** A range's heap and temporary files hold 9 GiB, the page cache shrinks to 5, and the mapped dictionary of accounts is evicted.
+The worst seconds came when both ranges read 3 GB of the ledger for the rings' payments.
