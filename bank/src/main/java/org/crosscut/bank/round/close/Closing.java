@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.bank.rings.RingMemory;
@@ -105,6 +106,7 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
     HubPost hub = new HubPost(post);
     try (Aside<Watchlist> listed =
             new Aside<>("watchlist", () -> hub.receiveWatchlist(Watchlist.TOPIC));
+        Aside<Consumer<int[]>> changes = new Aside<>("changes", hub::receiveChanges);
         Aside<Watchlist> searchable = new Aside<>("search", () -> prepareSearch(listed));
         Aside<RingEvidence> begun =
             after(
@@ -136,7 +138,7 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
       try (Aside<RingEvidence> evidence =
           after(begun, "payers' payments", some -> some.withPayers(allPayers))) {
         int[] sizes = ShareSums.sizes(byRow, labels.limit());
-        hub.receiveChanges(labels.byVertex());
+        changes.await().accept(labels.byVertex());
         ShareSums sums =
             new ShareSums(share.pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
         double[] fields = new double[TallySums.FIELDS * list.tallies()];

@@ -47,6 +47,9 @@ final class RingEvidence {
   private final IntSet memberRows;
   private final int[] watched;
 
+  /** Only rank 0 needs it. */
+  private final List<int[]> placesByPeer;
+
   // What this rank has found.
   private final List<Pair> pairs = new ArrayList<>();
   private final Map<Long, Flow> flows = new TreeMap<>();
@@ -66,6 +69,7 @@ final class RingEvidence {
     this.watched = watched;
     this.memberRows =
         IntOpenHashSet.toSet(Arrays.stream(watched).filter(seat -> seat < map.rows()));
+    this.placesByPeer = post.team().rank() == 0 ? RingIncome.placesOf(memberRows, post) : List.of();
     this.isWatchedId = Bits.below(map.ledgerIds());
     int[] ids = map.idsOf(watched);
     Arrays.stream(ids).filter(id -> id >= 0).forEach(id -> Bits.add(isWatchedId, id));
@@ -162,7 +166,8 @@ final class RingEvidence {
           new RingIncome(post, incomeKey == null ? null : new ExactIncome(post, incomeKey));
       income.tell(watched, bySeat);
       doubt(
-          allFlows, income.hear(memberRows, (row, peer) -> of(allMirrored, row, peer).received()));
+          allFlows,
+          income.hear(placesByPeer, (row, peer) -> of(allMirrored, row, peer).received()));
     }
     return new Rings(members, allPairs, List.copyOf(allFlows.values()));
   }

@@ -43,21 +43,24 @@ record RingIncome(Post post, @Nullable ExactIncome exact) {
     }
   }
 
+  /** By peer, the places of the members in its list. */
+  static List<int[]> placesOf(IntSet memberRows, Post post) {
+    BitSet isMember = new BitSet();
+    memberRows.forEach(isMember::set);
+    return Parallel.map(
+        post.spec().hub(),
+        peer -> {
+          int[] rows = post.map().paid(peer);
+          return Indices.where(rows.length, place -> isMember.get(rows[place]));
+        });
+  }
+
   /**
    * Waits for the credits of each peer that pays a member here.
    *
    * @param mirrored is given a member's row and a peer
    */
-  List<Payer> hear(IntSet memberRows, BiFunction<Integer, Integer, Sum> mirrored) {
-    BitSet isMember = new BitSet();
-    memberRows.forEach(isMember::set);
-    List<int[]> placesByPeer =
-        Parallel.map(
-            post.spec().hub(),
-            peer -> {
-              int[] rows = post.map().paid(peer);
-              return Indices.where(rows.length, place -> isMember.get(rows[place]));
-            });
+  List<Payer> hear(List<int[]> placesByPeer, BiFunction<Integer, Integer, Sum> mirrored) {
     List<Courier.From> awaited =
         IntStream.range(0, post.spec().hub())
             .filter(peer -> placesByPeer.get(peer).length > 0)

@@ -2,8 +2,11 @@ package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.Assignment;
@@ -88,18 +91,24 @@ public record HubPost(Post post) {
                 .encode(k, page.size()));
   }
 
-  /** Waits for the peers' changes, and makes them to the ghosts' labels. */
-  public void receiveChanges(int[] byVertex) {
-    post.receive(
-        post.labelledGhostPieces(),
-        LabelChanges.TOPIC,
-        (piece, message) -> {
-          LabelChanges changes = LabelChanges.decode(message, post.spec().k(), piece.size());
-          int[] ghosts = post.ghosts(piece);
-          for (int i = 0; i < changes.places().length; i++) {
-            byVertex[ghosts[changes.places()[i]]] = changes.labels()[i];
-          }
-        });
+  /**
+   * Waits for the peers' changes, which a slow bank can fetch while it still refines. The result
+   * makes them to the ghosts' labels, by vertex.
+   */
+  public Consumer<int[]> receiveChanges() {
+    var _ = post.hearHub(Assignment.TOTALS_TOPIC);
+    List<Post.Piece> pieces = post.labelledGhostPieces();
+    List<byte[]> heard = List.copyOf(post.await(pieces, LabelChanges.TOPIC).values());
+    return byVertex ->
+        Parallel.forEach(pieces.size(), i -> change(pieces.get(i), heard.get(i), byVertex));
+  }
+
+  private void change(Post.Piece piece, byte[] message, int[] byVertex) {
+    LabelChanges changes = LabelChanges.decode(message, post.spec().k(), piece.size());
+    int[] ghosts = post.ghosts(piece);
+    for (int i = 0; i < changes.places().length; i++) {
+      byVertex[ghosts[changes.places()[i]]] = changes.labels()[i];
+    }
   }
 
   public Watchlist receiveWatchlist(String topic) {

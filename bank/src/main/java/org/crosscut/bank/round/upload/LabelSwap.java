@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.GhostLabels;
@@ -45,10 +46,13 @@ final class LabelSwap {
             isSampled.test(piece)
                 ? coder.sample(labelsOf(piece))
                 : GhostLabels.encode(limit, labelsOf(piece), 0, piece.size()));
-    meanwhile.run();
 
     List<Post.Piece> ghosts = post.labelledGhostPieces();
-    Map<Post.Piece, byte[]> heard = post.await(ghosts, GhostLabels.TOPIC);
+    Map<Post.Piece, byte[]> heard;
+    try (var hearing = new Aside<>("ghosts' labels", () -> post.await(ghosts, GhostLabels.TOPIC))) {
+      meanwhile.run();
+      heard = hearing.await();
+    }
     List<Post.Piece> open = where(heard, GuessedLabels::isSample);
     if (!open.isEmpty()) guess.fill(byVertex);
     Parallel.forEach(ghosts.size(), i -> begin(ghosts.get(i), at(heard, ghosts.get(i))));
