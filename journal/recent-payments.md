@@ -40,6 +40,7 @@ Parsing gained because dates were remembered by their whole text, which a time m
 | Batches of 100 with both: median and 99th percentile, ms | 4.0, 7.2 and 5.6, 11.7 | 3.4, 6.5 | 5.4, 12.2 |
 
 The first version dealt each record to one of 256 growing arrays in the log's thread, which then took 31% more CPU over all loads. Appending to one list, and dealing in the saver, left 10%. **A bulk load with times and no ids still loses 15% of its rate on shared cores, which misses the aim.** Over all loads, saving took 4.3 CPU seconds, merging 3.0, and applying 1.6 more than before. Putting merges off until a load ends is the next thing to try.
+A later trial of five warm turns each, with 74% of rows within the bank, agreed on the CPU: a median of 21.8 s against 15.5 for 3 million rows with times, and 14.2 against 13.4 for 1.2 million with ids too. At a load of 260 its wall times said nothing.
 
 `ingest` of a million rows with times and ids took 13 s against 10 twice, with about the same CPU at the client, and once 32 s against 47 on a machine that was more crowded. That settles nothing. The round reads no new file, and was not timed.
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -86,14 +87,15 @@ class LastingLayoutTest extends Rounds {
     void prepare(String name) throws IOException {
       try (Pin pin = ledger.pin(0)) {
         ShardSource[] leaving = pin.leaving().stream().toArray(ShardSource[]::new);
-        Standing.prepare(
-                folder.resolve(name + place),
-                decoded(),
-                0,
-                pin.mark(),
-                source(pin.settled()),
-                leaving)
-            .orElseThrow();
+        var _ =
+            Standing.prepare(
+                    folder.resolve(name + place),
+                    decoded(),
+                    0,
+                    pin.mark(),
+                    source(pin.settled()),
+                    leaving)
+                .orElseThrow();
       }
     }
 
@@ -247,7 +249,7 @@ class LastingLayoutTest extends Rounds {
   /** The sample, by the accounts' names. */
   private static Set<String> edges(Result result) throws IOException {
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
-    AuditGraph.writeCsv(result.hub().auditGraph(), csv);
+    AuditGraph.writeCsv(Objects.requireNonNull(result.hub().auditGraph()), csv);
     List<List<String>> names = IntStream.range(0, HUB).mapToObj(b -> byRow(result, b)).toList();
     Set<String> edges = new HashSet<>();
     for (String line : csv.toString(UTF_8).lines().skip(1).toList()) {
