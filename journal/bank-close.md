@@ -1,9 +1,9 @@
 # A bank's close, on two ranges
 
 **Problem.** At [full size](where-the-time-goes.md) a bank took 52 s from the hub's labels to its sums and rings, on one voter that also searched for flows. The aim is about 12. The hub also waited for the table of labels, once for 21 s.
-[The earlier entry](the-close.md) has the first changes. Two ranges now halve the passes, and [the leader](speaker.md) has the flows.
+[The earlier entry](the-close.md) has the first changes. Two ranges now halve the passes, and the leader has the flows.
 
-Figures are warm CPU seconds of the bank in [that entry](speaker.md), with k = 50, in one process. The machine was crowded, so differences under a tenth are noise. At full size, 0.4 of them are about one second of a range's four cores.
+Figures are warm CPU seconds of the bank in [the entry on names](speaker.md), with k = 50, in one process. The machine was crowded, so differences under a tenth are noise. At full size, 0.4 of them are about one second of a range's four cores.
 
 | Work | Before | After | When it runs now |
 |---|--:|--:|---|
@@ -13,7 +13,7 @@ Figures are warm CPU seconds of the bank in [that entry](speaker.md), with k = 5
 | Refinement | 2.3 | 0.45 | While the ghosts' labels travel |
 | | | 1.7 | After them |
 | Sums | 0.6 | 0.33 | |
-| Searching the ledger for payers of watched ghosts | 0.9 | 0.9 | When the watchlist comes; it was after the sums |
+| Searching the ledger for payers of watched ghosts | 0.9 | 0.9 | Mostly while the hub solves; it was after the sums |
 | Labels' files | 13.5 MB | 8.1 MB | After the refinement; it was after the ids |
 
 So 2.0 s must follow the ghosts' labels where 3.8 did. Most of the gain is work that moved, and not work that went.
@@ -28,7 +28,7 @@ Looking each id's row up through a call took 0.25 s, and one loop over all ids t
 | Other places for it | Verdict |
 |---|---|
 | Before the sample, with the roster | 3 to 6 s on the critical path, to save none |
-| At the speaker | The leader is the busiest machine, and 130 MB more would go to each range |
+| At the leader | The leader is the busiest machine, and 130 MB more would go to each range |
 
 ## Settled rows stay in the share
 
@@ -56,8 +56,27 @@ My first version stored the labels as if they were the ids, and again if they pr
 
 Most pairs of a chunk lie inside one cluster, so adding each to its cluster was one chain of additions. They are now summed apart, and only the others are listed.
 
+## At full size
+
+Two rounds on 32 machines, at 96ec38b1. Seconds from the hub's first labels until the last bank ended each stage:
+
+| | Labels | Refinement | Sums | Rings |
+|---|--:|--:|--:|--:|
+| The first round | 7.3 | 15.0 | 19.3 | 20.7 |
+| A later one | 5.7 | 15.3 | 19.4 | 20.1 |
+
+**That is 20 s, where it was 52 and the aim is 12.** The table of labels took 10 s and 21 CPU s at a range, and ended over 20 s before the labels came. A range's profile of the later round shows where the rest went:
+
+| Seconds | What | Since then; none of it is timed at full size |
+|--:|---|---|
+| 4 | Idle after the sieve, until the hub's holds came | The hub makes them from the paid entries alone |
+| 4 | Searching the ledger. A range that folds has never read it, so the search had no marks and read 3 GB. Each range searched all shards for its own payers. | Payers are divided by shard again, and a range goes through its half while the hub solves (c7725b04). The replayed bank's searches then take 0.4 s of wall time. |
+| 1 | Idle while it fetched the ghosts' labels | They, and the peers' changes, are fetched beside the refinement (cb77f47b) |
+| 0.4 | Finding the members in the peers' lists, before the rings' trips | It is done when the watchlist comes |
+
 ## Wrong guesses
 
+- **That searching for the payers early was free.** The replayed ledger was in the page cache, and had one range.
 - **That the copy's scattered writes were its cost.** Without the settled rows it still took 0.24 s of 0.34: the cost was choosing the entries. Listing flags four at a time made that 0.22, with the other listings.
 - **That splitting the copy into four short loops would help.** It took 0.36 s against 0.34.
 

@@ -1,4 +1,4 @@
-# Names at the leader, and rows at coding
+# Who hashes the names, and rows at coding
 
 **Problem.** A share's vertices were sorted by the round's hashes, so that a row was its vertex. No pair could be sorted before the request, and every rank hashed and aligned all names.
 [The divided bank](divided-bank.md) needs an order that lasts, and pseudonyms that do not.
@@ -6,26 +6,36 @@
 Figures are warm CPU seconds on a crowded machine, good to a fifth. The bank has 4.2 million accounts, 1.9 million ghosts and 63 million pairs, and the other sites' messages were replayed.
 Full size has 10.5 times its accounts and pairs, and 17 times its ids. Scaling ignores the cache, and real machines have taken about twice such figures.
 
-## What the speaker knows
+## Who hashes and aligns
 
 | Option | Sent to a range at full size | Verdict |
 |---|--:|---|
-| The design: the speaker knows the layout, tells seats, and makes every swap with the peers | 570 MB, and 116 for ghosts' labels | It must follow newcomers, and rounds that make their own layout. Each swap takes two more hops, as bare arrays. Not built. |
-| Each range hashes and aligns for itself, as ranks did | Nothing | 20 CPU s on each machine of the critical path |
-| **The speaker knows only the ledger's ids, and speaks once** (de303990) | 390 MB | Ranges swap with the peers themselves, and the close needs no speaker |
+| The design: the leader's *speaker* knows the layout, tells seats, and makes every swap with the peers | 570 MB, and 116 for ghosts' labels | It must follow newcomers, and rounds that make their own layout. Each swap takes two more hops, as bare arrays. Not built. |
+| The speaker knows only the ledger's ids, and tells their order once (de303990 to 8d2aed87) | 390 MB | Built, run at full size, and removed |
+| **Each range does all of it, beside its fold** (5b637155) | Nothing | About 20 CPU s more at each range |
 
-The ranges tell it a bit for each id that has a pair. It tells them the ids in the order of pseudonyms, at 27 bits each, and the paid lists as gaps. Each range then deals the rows to its pieces.
-It keeps the result when the other range is lost, since no team changes it.
+**I first chose the speaker, to spare the ranges. That was wrong.** I had taken their cores for full, but they ran at 1.5 cores in the fold and 2.4 after it. And it put nine more machines on the critical path, each with a search for flows and the relaying of 0.8 GB of names.
+
+| At full size, in seconds: half of the machines, and the last | Fold | Alignment | Seats | Resistances |
+|---|--:|--:|--:|--:|
+| Speaker; cold engines, and one leader's host withheld half its cores | 10, 14 | 71, 72 | 77, **98** | 32, 42 |
+| Speaker; warm | 9, 12 | 26, 27 | 32, 40 | 29, 36 |
+| Ranges, on all threads; cold, and three of 18 were not prepared | 17.5 | | | 38 |
+
+Even on sound hosts the ranges waited for their seats. With the names at the ranges a starved leader cannot hold the alignment up, and the flows begin at the request. **On sound hosts that one round showed no gain**, and it was not run to its end.
+One range's disk stayed idle until second 14, since the names' loops held the pool's threads. They now get half. That last change has not been timed.
+
+Both ranges send the same messages, so a survivor has nothing to repeat. Each vouches for the bank's vertices, and the leader takes the higher count, not the sum.
 
 | Stage | Where | CPU s | Scaled | Waits for |
 |---|---|--:|--:|---|
-| Hashing and sorting | Speaker | 0.7 | 12 | The peers' keys |
-| Mirrors, alignment, packing | Speaker | 0.6 | 8 | The fold, and the slowest peer |
+| Hashing and sorting | Each range | 0.7 | 12 | The peers' keys |
+| Mirrors and alignment | Each range | 0.6 | 8 | The fold, and the slowest peer |
 | Seats | Each range | 0.2 | 3.5 | |
 | Half of the roster | Each range | 0.18 | 2 | |
 
-The whole dictionary is sorted before anyone knows which accounts have pairs, and filtered afterwards. The search for flows starts only then (337f75fd), since the ranges need their seats long before the hub needs the flows.
-The ranges first wait for the seats at the swap of supports. **None of this work can stand**: the order is that of a key which is new in every round.
+The whole dictionary is sorted before anyone knows which accounts have pairs, and filtered afterwards.
+The ranges first wait for the seats at the swap of supports. None of this work stands, since the order is that of keys which are new in every round. It could, if each greeting also gave the next round's key. That was not tried.
 
 ## What would have linked two rounds
 
@@ -36,15 +46,13 @@ The ranges first wait for the seats at the swap of supports. **None of this work
 
 The same test shows that every message is the same whether the tiles were prepared early, late or never, and on one range or two. The hub does see blocks that last, as it did with [kept blocks](kept-blocks.md).
 
-Names that only peers knew were numbered as they arrived. A speaker that is run again must put the same values on the shelf, so they are now numbered by pseudonym.
-
 ## Pages
 
 A tile's vertices have one stretch of rows, in another order. So the thread that ends the last tile of a page codes it, and the barrier after every 2 million rows is gone. Only the page on the border between the districts travels.
 
 ## The roster
 
-At first both ranges coded all of it with the seats, so that a survivor had every page. Each now codes its half after it has sent its classes, when even the slowest bank waits for a trip. The packed pseudonyms stay, so a survivor can code the rest.
+At first both ranges coded all of it with their seats, so that a survivor had every page. Each now codes its half after it has sent its classes, when even the slowest bank waits for a trip. The packed pseudonyms stay, so a survivor can code the rest.
 Rows must then be looked up again, and **a range's CPU did not fall**: 0.39 s before, and 0.21 and 0.18 now. But the seats are ready in half the time.
 
 ## What was not worth it

@@ -63,12 +63,17 @@ public final class Naming implements AutoCloseable {
 
   private RowMap run() {
     List<Long> cuts = new ArrayList<>();
-    List<Roll> rolls;
-    List<int[]> mirrored;
+    List<Roll> rolls = new ArrayList<>();
+    List<int[]> mirrored = new ArrayList<>();
     try (var _ = progress.span("pseudonyms")) {
-      rolls = new ArrayList<>(hashAndSort(cuts));
-      int[] own = rolls.get(bank).id();
-      mirrored = new ArrayList<>(new MirroredPayees(voters, spec, own, brief.accounts()).byPeer());
+      // With more, these long loops would hold the pool's threads, and leave the fold only its own.
+      Parallel.withAtMost(
+          Math.max(2, Parallel.threads() / 2),
+          () -> {
+            rolls.addAll(hashAndSort(cuts));
+            int[] own = rolls.get(bank).id();
+            mirrored.addAll(new MirroredPayees(voters, spec, own, brief.accounts()).byPeer());
+          });
     }
     Numbers numbers = awaitNumbers();
     Alignment agreed;
