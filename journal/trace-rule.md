@@ -50,7 +50,7 @@ A new seed, 50,000 accounts, 30 reports of each shape, an hour after the payment
 
 The column for days is somewhat kind, since its statements have the receipts within a bank that a ledger's lack.
 
-**On real processes.** `crosscut bench traces --seed 11` has nine banks of one voter each, slow links, 20,000 accounts and 120 reports. Quick chains scored **99.4/92.2** over 1,016 mules, slow ones 29/94, and drips 9/71. An alert came a median of 0.8 s after the report, and at most 5.4 s, with no round, feed or fault.
+**On real processes.** `crosscut bench traces --seed 11` has nine banks of one voter each, slow links, 20,000 accounts and 120 reports. Quick chains scored **99.4/92.2** over 1,016 mules, slow ones 29/94, and drips 9/71. An alert came a median of 0.8 s after the report, and at most 5.4 s, with no round, feed or fault. A run after the [changes to matching](traces.md#naming-a-payment) gave 99.4/92.2 again, 29/90 and 8/69.
 
 **A second generator**, written apart from ours, had 24,000 accounts with about a payment a day, at four banks' real processes. Its 125 quick chains (lines, splits, merges, reused mules and cycles) scored 99.8/98, and 75 of them 99/93 when started from the first mule's account. Forty false reports brought four further alerts.
 It also found that an account with 600 victims passed for a merchant, though all had reported it. If a tenth of such an account's like receipts are in traces, its unusual payments are now followed.
