@@ -126,19 +126,19 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
     Tiles tiles = layout.tiles(ranges);
     int[] held = IntStream.range(0, layout.districts()).filter(tiles::hasDistrict).toArray();
     List<Fold.District> districts = new ArrayList<>();
-    try {
-      // A range with no tile must still learn the newcomers.
-      for (int district : held.length > 0 ? held : new int[1]) {
-        Head head =
-            head(folder, district).filter(h -> h.serves(district, layout, cut)).orElse(null);
-        if (head == null) return readInstead("district " + district + " is not prepared for it");
+    // A range with no tile must still learn the newcomers.
+    for (int district : held.length > 0 ? held : new int[1]) {
+      Head head = head(folder, district).filter(h -> h.serves(district, layout, cut)).orElse(null);
+      if (head == null) return readInstead("district " + district + " is not prepared for it");
+      try {
         byte[] list = tailSince.apply(head.mark());
         if (list.length == 0) return readInstead("the tail does not lead to its cut");
         Path files = Head.folderOf(folder, district);
         districts.add(new Fold.District(files, head, new Tail(list, Head.asideOf(files))));
+      } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
+        dropQuietly(district);
+        return readInstead(e.toString());
       }
-    } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
-      return readInstead(e.toString());
     }
     progress.stage("fold");
     Fold.District first = districts.getFirst();
@@ -147,15 +147,15 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
             ranges, Head.layoutIn(first.folder(), first.head().stamp()).open(cut), cut.weights())) {
       return Optional.of(fold.run(districts));
     } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
-      dropQuietly(districts);
+      districts.forEach(district -> dropQuietly(district.head().district()));
       return readInstead(e.toString());
     }
   }
 
-  /** So that they are prepared again soon. */
-  private void dropQuietly(List<Fold.District> districts) {
+  /** So that it is prepared again soon. */
+  private void dropQuietly(int district) {
     try {
-      for (Fold.District district : districts) drop(folder, district.head().district());
+      drop(folder, district);
     } catch (IOException e) {
       LoggerFactory.getLogger(Standing.class)
           .info("cannot delete from {}: {}", folder, e.toString());

@@ -166,6 +166,10 @@ class StandingTest {
         Built built = new Built(1, source, layout, _ -> standing);
         boolean isUnused = file.toString().matches(".*residue-(count|log)");
         assertEquals(isUnused, built.hasFolded(0), file.toString());
+        // One that failed must not pass for ready, unless only its mark shows that it is old.
+        if (!file.endsWith("head")) {
+          assertEquals(isUnused, Standing.describe(voter.standing, 0).isPresent(), file.toString());
+        }
         fresh.assertSameBits(built);
       }
     }
