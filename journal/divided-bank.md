@@ -155,6 +155,9 @@ Ranges are not replayed, because they send each tile's part as it is done, in no
 | The leader is lost | The ranges go on, and one of their nodes runs a new speaker. |
 | A range and the leader, in either order | A new attempt from the cut, since the new leader may lack what that range had sent. |
 
+At first the survivor heard of the loss only at its next message from the other. But it may be waiting for another site's answer to a list whose other half never left, and such a round was refused with every site waiting.
+My tests had struck only where the ranges next spoke with each other. Now the node tells the engine, which ends the step's waits for other sites.
+
 The design had the survivor race the slow range, so that a false alarm would cost nothing. But the survivor cannot serve the other and run alone at once, without the heap and cores for both.
 
 A range's messages still pass through a file, since the engine makes them faster than a network takes them, and a voter's collector would copy what waited in its heap. The file is rewound whenever all has arrived. That change was not timed.

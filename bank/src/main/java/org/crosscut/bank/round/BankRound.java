@@ -38,7 +38,7 @@ public record BankRound(
    */
   public BankResult runAlone(Shares.@Nullable Folder standing) {
     expectFlows();
-    try (Range range = new Range(this, Team.SOLO, () -> false, standing)) {
+    try (Range range = new Range(this, Team.SOLO, () -> false, courier, standing)) {
       range.upload(true);
       try (FlowSearch flows = searchFlows()) {
         return range.step(range::conclude).orElseThrow().withFlows(flows.await());
@@ -59,9 +59,14 @@ public record BankRound(
    * A range's seat. Collective.
    *
    * @param isDeserted whether the team has failed because the other range has left for good
+   * @param untilDeserted the courier, but its waits then end
    */
-  public void runRange(Team ranges, BooleanSupplier isDeserted, Shares.@Nullable Folder standing) {
-    try (Range range = new Range(this, ranges, isDeserted, standing)) {
+  public void runRange(
+      Team ranges,
+      BooleanSupplier isDeserted,
+      Courier untilDeserted,
+      Shares.@Nullable Folder standing) {
+    try (Range range = new Range(this, ranges, isDeserted, untilDeserted, standing)) {
       range.upload(false);
       var _ =
           range.step(share -> {

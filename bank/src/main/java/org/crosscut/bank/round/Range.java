@@ -16,6 +16,7 @@ import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.Team;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.spectral.sparsify.Rates;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class Range implements AutoCloseable {
   private final BankRound round;
   private final BooleanSupplier isDeserted;
+  private final Courier untilDeserted;
   private final Shares.@Nullable Folder standing;
   private Team team;
   private @Nullable Share share;
@@ -36,10 +38,16 @@ final class Range implements AutoCloseable {
   /** It outlasts a share, since every team numbers the vertices alike. */
   private final Naming naming;
 
-  Range(BankRound round, Team team, BooleanSupplier isDeserted, Shares.@Nullable Folder standing) {
+  Range(
+      BankRound round,
+      Team team,
+      BooleanSupplier isDeserted,
+      Courier untilDeserted,
+      Shares.@Nullable Folder standing) {
     this.round = round;
     this.team = team;
     this.isDeserted = isDeserted;
+    this.untilDeserted = untilDeserted;
     this.standing = standing;
     this.naming =
         new Naming(
@@ -126,7 +134,10 @@ final class Range implements AutoCloseable {
   }
 
   private Post post() {
-    return new Post(round.spec(), round.bank(), team, round.courier(), naming::map);
+    // Other sites' answers may need what the other range was to send. The naming needs nothing of
+    // it.
+    Courier courier = team.size() > 1 ? untilDeserted : round.courier();
+    return new Post(round.spec(), round.bank(), team, courier, naming::map);
   }
 
   private void dropShare() {

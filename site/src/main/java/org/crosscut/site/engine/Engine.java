@@ -131,6 +131,7 @@ public final class Engine implements AutoCloseable {
    *
    * @param standsIn whether another node has begun this rank in this team
    * @param halt completes with a reason if the rank is no longer wanted
+   * @param desertion completes if another rank has left the team for good
    * @throws NoRoom if it has outgrown the engine
    * @throws Unavailable if it or the engine has failed
    */
@@ -141,7 +142,8 @@ public final class Engine implements AutoCloseable {
       byte[] brief,
       boolean standsIn,
       RankServices services,
-      CompletableFuture<String> halt) {
+      CompletableFuture<String> halt,
+      CompletableFuture<?> desertion) {
     Wires wires = services.wires();
     Task task =
         new Task(
@@ -171,6 +173,9 @@ public final class Engine implements AutoCloseable {
               .thenAccept(reply::complete);
       var _ =
           halt.thenAcceptAsync(why -> pipe.post(Frame.of(Kind.HALT, run, 0, why)), Threads.POOL);
+      var _ =
+          desertion.thenRunAsync(
+              () -> pipe.post(Frame.of(Kind.DESERTED, run, 0, "")), Threads.POOL);
       Frame result = Pipe.await(reply);
       return new Result(result.body(), result.number());
     } finally {

@@ -23,6 +23,8 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     RUN,
     /** To the engine: the reason. */
     HALT,
+    /** To the engine: the other range has left. */
+    DESERTED,
     /** To the engine: the newest epoch whose work need not be kept. */
     FORGET,
     /** To the engine: 1 if rounds are shared among nodes. */

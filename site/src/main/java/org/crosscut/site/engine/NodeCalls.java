@@ -4,6 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Halt;
@@ -23,12 +27,15 @@ import org.crosscut.site.engine.Frame.Kind;
 final class NodeCalls implements Wires, Courier, Rank.Voters {
   static final int PIECE_BYTES = 1 << 20;
 
+  private static final String DESERTED = "the other range has left";
+
   private final Pipe pipe;
   private final int run;
   private final Task task;
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
   private final LongAdder waitedNanos = new LongAdder();
+  private final Set<CompletableFuture<Frame>> endedByDesertion = ConcurrentHashMap.newKeySet();
   private volatile boolean isDeserted;
 
   NodeCalls(Pipe pipe, int run, Task task) {
@@ -59,6 +66,45 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
 
   boolean isDeserted() {
     return isDeserted;
+  }
+
+  void desert() {
+    isDeserted = true;
+    endedByDesertion.forEach(reply -> reply.cancel(false));
+  }
+
+  /** As {@link Rank#untilDeserted}. */
+  Courier untilDeserted() {
+    return new Courier() {
+      @Override
+      public void send(int site, String topic, byte[] body) {
+        NodeCalls.this.send(site, topic, body);
+      }
+
+      @Override
+      public byte[] receive(int site, String topic) {
+        CompletableFuture<Frame> reply = beginReceiving(site, topic);
+        endedByDesertion.add(reply);
+        try {
+          if (isDeserted) reply.cancel(false);
+          return received(site, reply);
+        } catch (CancellationException e) {
+          throw new Aborted(DESERTED, e);
+        } finally {
+          endedByDesertion.remove(reply);
+        }
+      }
+
+      @Override
+      public void vouch(long vertices) {
+        NodeCalls.this.vouch(vertices);
+      }
+
+      @Override
+      public void flush() {
+        NodeCalls.this.flush();
+      }
+    };
   }
 
   /** Whether the site's status shows this rank's stages. */
@@ -101,8 +147,8 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     do {
       piece = call(Kind.RECEIVE_FROM_RANK, first() + from, "", Frame.EMPTY);
       if (piece.number() == MeshWires.LEFT.step()) {
-        isDeserted = true;
-        throw new Aborted("the other range has left");
+        desert();
+        throw new Aborted(DESERTED);
       }
       pieces.add(piece.body());
     } while (piece.body().length == PIECE_BYTES);
@@ -114,10 +160,18 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
 
   @Override
   public byte[] receive(int site, String topic) {
-    if (site == HOME) return call(Kind.RECEIVE_FROM_SITE, site, topic, Frame.EMPTY).body();
+    return received(site, beginReceiving(site, topic));
+  }
+
+  private CompletableFuture<Frame> beginReceiving(int site, String topic) {
+    return pipe.begin(new Frame(Kind.RECEIVE_FROM_SITE, run, site, topic, Frame.EMPTY));
+  }
+
+  private byte[] received(int site, CompletableFuture<Frame> reply) {
+    if (site == HOME) return Pipe.await(reply).body();
     long startNanos = System.nanoTime();
     try {
-      byte[] body = call(Kind.RECEIVE_FROM_SITE, site, topic, Frame.EMPTY).body();
+      byte[] body = Pipe.await(reply).body();
       receivedBytes.add(body.length);
       return body;
     } finally {

@@ -11,6 +11,8 @@ import org.crosscut.protocol.RoundSpec;
  *
  * @param team of the ranks with the same part
  * @param isDeserted whether the team has failed because the other range has left for good
+ * @param untilDeserted the courier, but its waits end then, since an answer may need a message that
+ *     the other range was to send
  * @param progress logs each stage's cost here, and at rank 0 also tells the site's leader
  * @param brief from {@link Role#brief}
  * @param roomBytes the heap that it may fill here, on which no message may depend
@@ -20,6 +22,7 @@ public record Rank(
     Part part,
     Team team,
     BooleanSupplier isDeserted,
+    Courier untilDeserted,
     Courier courier,
     Voters voters,
     Progress progress,

@@ -49,7 +49,7 @@ public final class Ranks {
 
   private record Key(long epoch, int rank) {}
 
-  private record Run(Key key, Halt halt) {}
+  private record Run(Key key, Halt halt, NodeCalls node) {}
 
   private final Pipe pipe;
   private final Program program;
@@ -82,6 +82,7 @@ public final class Ranks {
     public void take(Frame post) {
       switch (post.kind()) {
         case HALT -> halt(post.run(), post.text());
+        case DESERTED -> desert(post.run());
         case FORGET -> forget(post.number());
         case REHEARSE -> rehearse(post.number() > 0);
         default -> throw new IllegalArgumentException("an engine takes no " + post.kind());
@@ -106,7 +107,9 @@ public final class Ranks {
     hasRun = true;
     preparations.values().forEach(halt -> halt.call(ROUND_FIRST));
     Task task = Json.read(call.text().getBytes(UTF_8), Task.class);
-    Run run = new Run(new Key(task.epoch(), task.rank()), new Halt());
+    Run run =
+        new Run(
+            new Key(task.epoch(), task.rank()), new Halt(), new NodeCalls(pipe, call.run(), task));
     runs.put(call.run(), run);
     kept.keySet().retainAll(runs.values().stream().map(Run::key).toList());
     if (task.standsIn()) kept.remove(run.key);
@@ -119,7 +122,7 @@ public final class Ranks {
     try {
       Background.start(
           "rank-" + task.rank(),
-          () -> end.accept(run.halt.govern(() -> compute(computation, task, call))));
+          () -> end.accept(run.halt.govern(() -> compute(computation, task, call, run.node))));
     } catch (OutOfMemoryError denied) {
       end.accept(Frame.failure(denied));
     }
@@ -159,8 +162,7 @@ public final class Ranks {
     }
   }
 
-  private Frame compute(Computation computation, Task task, Frame call) {
-    NodeCalls node = new NodeCalls(pipe, call.run(), task);
+  private Frame compute(Computation computation, Task task, Frame call, NodeCalls node) {
     SteppedTeam team = new SteppedTeam(node);
     Exertion exertion = new Exertion(System.nanoTime());
     long beganMillis = Gauges.cpuMillis();
@@ -175,6 +177,7 @@ public final class Ranks {
                   task.part(),
                   team,
                   node::isDeserted,
+                  node.untilDeserted(),
                   node,
                   node,
                   stages,
@@ -199,6 +202,12 @@ public final class Ranks {
     Run run = runs.get(number);
     Halt halt = run == null ? preparations.get(number) : run.halt;
     if (halt != null) halt.call(reason);
+  }
+
+  private synchronized void desert(int number) {
+    Run run = runs.get(number);
+    // Cancelling a call writes to the pipe, whose reader must not wait for that.
+    if (run != null) Threads.POOL.execute(run.node::desert);
   }
 
   private synchronized void leave(int number) {

@@ -58,7 +58,7 @@ final class RankRun {
   private volatile List<RankRun> earlier = List.of();
   private volatile LongSupplier absentMillis = () -> 0;
   private final AtomicLong expectedBytes = new AtomicLong();
-  private volatile boolean isWhole = true;
+  private final CompletableFuture<Void> desertion = new CompletableFuture<>();
   private Headway headway;
 
   RankRun(Node node, String leader, Plan plan, Seat seat) {
@@ -92,14 +92,16 @@ final class RankRun {
 
   /** Takes the team's newest plan, which may be another leader's. */
   void follow(String leader, Plan newest) {
-    isWhole &= newest.seats().stream().map(Seat::rank).distinct().count() == plan.ranks();
+    if (newest.seats().stream().map(Seat::rank).distinct().count() < plan.ranks()) {
+      desertion.complete(null);
+    }
     wires.reseat(newest.seats());
     liaison.follow(leader, newest.desk());
   }
 
   /** A new leader would lack what a rank that has left had sent. */
   boolean canBeInherited() {
-    return sound() && isWhole;
+    return sound() && !desertion.isDone();
   }
 
   private boolean sound() {
@@ -148,7 +150,15 @@ final class RankRun {
       boolean standsIn = seat.id() >= plan.ranks();
       Engine.Result result =
           node.engine()
-              .run(title(), plan.spec(), part(), liaison.brief(), standsIn, services, halted);
+              .run(
+                  title(),
+                  plan.spec(),
+                  part(),
+                  liaison.brief(),
+                  standsIn,
+                  services,
+                  halted,
+                  desertion);
       onCpuMillis.accept(result.cpuMillis());
       // The program does not hear of a message that could not be sent.
       if (sound()) liaison.report(Ending.done(wires.balance()), result.bytes());

@@ -170,7 +170,15 @@ class EngineTest {
         new RankServices(
             node, node, (_, _, request) -> request, node.staged::complete, noted, _ -> {});
     return engine
-        .run("test", SPEC, Part.WHOLE, script.getBytes(UTF_8), standsIn, services, halt)
+        .run(
+            "test",
+            SPEC,
+            Part.WHOLE,
+            script.getBytes(UTF_8),
+            standsIn,
+            services,
+            halt,
+            new CompletableFuture<>())
         .bytes();
   }
 
