@@ -90,19 +90,6 @@ class DividedRoundTest {
     assertEquals(!stage.equals("refine"), story.contains("stage=measure"), story);
   }
 
-  /** The other goes on until it needs an answer that the held one's messages must bring about. */
-  @ParameterizedTest
-  @CsvSource({"sample, 2", "label table, 1"})
-  void aRangeThatWaitsForAnotherSiteHearsThatItIsAlone(String stage, int rank) {
-    awaitPrepared();
-    long round = startAndHoldAt(stage);
-    List<String> team = scene.leaderOf(BANK).team();
-    hosts.holdAtStage(team.get(3 - rank), "");
-    Tasks.sleep(Duration.ofSeconds(1));
-    scene.cluster().kill(team.get(rank));
-    assertEquals(1, finish(round, team.get(rank)).attempts());
-  }
-
   @Test
   void rangesOutliveTheLeaderAndItsSpeaker() {
     long round = startAndHoldAt("sample");

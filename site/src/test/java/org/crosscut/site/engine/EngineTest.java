@@ -50,6 +50,7 @@ class EngineTest {
 
   private final Loopback node = new Loopback();
   private final Queue<String> marks = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<byte[]> desertion = node.topic("answer is awaited");
   private List<String> command;
   private Engine engine;
 
@@ -71,6 +72,12 @@ class EngineTest {
   @AfterEach
   void stop() {
     engine.close();
+  }
+
+  /** The other range leaves as soon as this one waits. */
+  @Test
+  void aWaitForAnotherSiteEndsWhenTheOtherRangeLeavesAndCanBeMadeAgain() {
+    assertArrayEquals(noise(9), run("desert"));
   }
 
   @Test
@@ -170,15 +177,7 @@ class EngineTest {
         new RankServices(
             node, node, (_, _, request) -> request, node.staged::complete, noted, _ -> {});
     return engine
-        .run(
-            "test",
-            SPEC,
-            Part.WHOLE,
-            script.getBytes(UTF_8),
-            standsIn,
-            services,
-            halt,
-            new CompletableFuture<>())
+        .run("test", SPEC, Part.WHOLE, script.getBytes(UTF_8), standsIn, services, halt, desertion)
         .bytes();
   }
 
@@ -259,11 +258,19 @@ class EngineTest {
           case "count" -> new byte[] {(byte) runs.incrementAndGet()};
           case "refuse" -> throw new Refusal("k is too high");
           case "abandon" -> abandon(rank);
+          case "desert" -> desert(rank);
           case "stages" -> stages(rank);
           case "hang" -> hang(rank);
           default -> throw new IllegalStateException(String.join(" ", words));
         };
       };
+    }
+
+    private static byte[] desert(Rank rank) {
+      assertThrows(Aborted.class, () -> rank.untilDeserted().receive(1, "answer"));
+      assertTrue(rank.isDeserted().getAsBoolean());
+      rank.courier().send(1, "answer", noise(9));
+      return rank.courier().receive(1, "answer");
     }
 
     private static byte[] echo(Rank rank, byte[] message) {
