@@ -123,7 +123,7 @@ Only this cluster has the real sizes, memory and disks at both ends of the links
 
 ## The divided bank's first run: 165 s at best, and 258 at worst
 
-**It works in 16 GiB, and halves the round, but misses 120 s.** The bottleneck is now a chain with no single long link: 53 s until pairs leave, 50 s of uploads, and 60 s from the last byte.
+**It works in 16 GiB, and halves the round, but misses 120 s.** The round is a chain with no single long link: 53 s until pairs leave, 50 s of uploads, and 60 s from the last byte.
 
 | Round | Commit | Prepared | Engines | Seconds | CPU s | Bytes an account | Patched banks | Most withheld from a machine | Acknowledgments in ms: typical, 99%, worst |
 |---|---|---|---|--:|--:|--:|--:|--:|---|
@@ -188,3 +188,78 @@ With no round they took 9 ms, and 66 at the 99th percentile. Each second of the 
 
 So a busy engine alone does little harm: beside one, the last row has 21 ms. **The faults are ours.** A range's heap and temporary files hold 9 GiB, the page cache shrinks to 5, and the mapped dictionary of accounts is evicted.
 The worst seconds came when both ranges read 3 GB of the ledger for the rings' payments.
+
+## The divided bank's second run: 141, 160 and 163 s
+
+The question was the same, with names at the ranges, shorter flows, cheaper holds and a dictionary that is kept in the cache. **No round kept 120 s.** The best was 3.6 times the limit.
+**The bottleneck is now the hub: 64 s pass from its last byte to publication.** These changes were not timed apart at this size, and the machines were other ones.
+
+| Round | Commit | Prepared | Engines | Seconds | CPU s | Bytes an account | Patched banks | Most withheld: at a range, at the hub | Acknowledgments in ms: typical, 99%, worst |
+|---|---|---|---|--:|--:|--:|--:|--:|---|
+| 1, the first | 81db81e2 | All | New | 193 | 8,900 | 20.6 | 1 | 11%, 27% | 8, 50, 328 |
+| 2 | 81db81e2 | All | Warm | **141** | 7,100 | 20.8 | 0 | 9%, 6% | 8, 50, 271 |
+| 3 | 81db81e2 | All | Warm | **160** | 7,300 | 20.8 | 3 | 20%, 16% | 8, 80, 784 |
+| 4 | 81db81e2 | All | Warm | **163** | 7,300 | 20.8 | 1 | 15%, 24% | 8, 42, 248 |
+| 5, after all nodes restarted | 5dea5c94 | The layout alone | New | 210 | 10,100 | 20.8 | 1 | 12%, 27% | 10, 56, 258 |
+| 6, with traces and a killed leader | 5dea5c94 | All | Warm | 164 | 8,000 | 21.2 | 1 | 13%, 33% | 10, 68, 1,368 |
+
+All had exact cuts. The fourth was scored: a Rand index of 0.9990, and all 200 rings. Every round halted some preparation, in all but the fifth only that of second districts. No round without a layout was run, and the tail held under 20 minutes of the feed.
+Four machines that lost 26 to 35% were replaced during the load, one of them twice, and none afterwards. Loading took 7 to 12 minutes a bank.
+
+A layout took 62 to 92 s and 120 to 170 CPU s, and a district 56 to 103 s and 100 to 210 CPU s. Both followers had room for both districts.
+At one each an hour, **preparing costs a bank about 12,000 CPU s a day**, which is 1.2% of its cores and 18 times its part of a round. That is arithmetic, and no day was run.
+
+| Aim | Rounds 2 to 4 | Met |
+|---|---|---|
+| 78 s, and at most 120 | 141 to 163 s | No |
+| 6,000 CPU s | 7,100 to 7,300, of which the nodes and the feed are 1,400 | No |
+| First pairs within 15 s | About 44 to 60 s | No |
+| 30 s from the last byte | About 56 to 64 s | No |
+| 20 bytes an account | 20.8 | No |
+| 25 ms for 99% of acknowledgments | 42 to 80 ms | No |
+| 240 s with nothing prepared | 210 s in round 5, with a layout | In part |
+
+The times of the first pairs and the last byte are read from the hub's network counters, to about 3 s. The tables are of the second round.
+
+| Phase ends, in seconds from the request | Half | 90% | Last | CPU s a machine | Why the last was last |
+|---|--:|--:|--:|--:|---|
+| Ranges fold, and begin the names | 10 | 11 | 12 | 20 | A fifth more CPU |
+| Resistances, beside the names | 28 | 31 | 32 | 41 | The same bank |
+| Alignment and seats | 32 | 33 | 33 | | Waiting for the slowest bank's names |
+| Two swaps, draw and fit; pairs leave from about 44 | 55 | 57 | 58 | 52 | It used fewer cores |
+| Measurement; the last byte comes at about 77 | 73 | 74 | 75 | 37 | It began late |
+| Table of labels, and the ledger's marks | 86 | 87 | 89 | 29 | Its host withheld 9% |
+| **The hub merges**, from 71 | 95 | 105 | 105 | 110 | **A slower machine**: the merge cost it 101 CPU s, and the others 68 to 80 |
+| Flows, beside all this | 115 | 116 | 116 | 134 | The slowest speaker, whose host withheld 20% |
+| The hub finds components, and solves | 125 | 125 | 125 | 42 | Its ranks keep step |
+| It sends labels and holds | 131 | 131 | 131 | 17 | |
+| Banks refine | 133 | 134 | 135 | 14 | The bank whose host withheld 9% |
+| The hub's exact cuts; sums, rings and publication | 140 | 141 | 141 | 21 at the hub | Banks wait for the hub |
+
+| Cores, the whole round | Computing | The node itself | Sending | Disk | Withheld by the host | Idle | Waiting for |
+|---|--:|--:|--:|--:|--:|--:|---|
+| The 18 ranges | 35% | 7% | 2% | 0% | 3% | 49% | The hub, for 40 s; their other range, for 20 |
+| The 9 speakers | 24% | 9% | 2% | 0% | 6% | 55% | The slowest bank's scan, and then the round's end |
+| The hub's 5 | 34% | 7% | 3% | 0% | 3% | 48% | Uploads, for 71 s; their slowest rank |
+
+Ranges cost 3,560 CPU s, speakers 1,200, the hub's engines 950 and all nodes 1,410. In the three later rounds heaps peaked at 7.5, 2.8 and 9.1 GB, and resident memory at 10.6, 3.0 and 12.9 GiB. A range read 5 to 6 GB from disk.
+
+**What stands in the way, in order.**
+
+1. **After the last byte the hub has 750 CPU seconds left, on 20 cores.** That alone is over 37 s. Under the uploads it uses one core in four, because the merge waits for every bank's far parts.
+2. **The hub's ranks get equal work, and its machines are not equal.** One took 97 to 138 CPU s for each merge and the others 63 to 100, also in the round in which it did not lead. In rounds 2 to 4 it ended about 8 s after the next.
+3. **Every bank waits for the slowest twice before any pair leaves**, at the names and at the support. In round 3 a range that lost 14% held the first pairs back by 15 s, and another that lost 20% passed its sample 14 s after the median.
+   In round 4 a starved hub voter was still receiving 15 s after the others. No machine was slow enough for a takeover.
+4. The link is busy for 33 s of 141. With no machine starved it still begins at 44.
+5. **A new engine costs a fifth more CPU**: round 1 against round 2, though a starved hub voter also slowed it.
+
+**Acknowledgments.** The most major faults of a node in a round fell from 203,000 to between 6,000 and 17,000. By the same classes, seconds with faults now hold 7% of the slow batches, and those with a tenth of the cores withheld 85%.
+Seconds with none of the causes have half of all batches, which took 7 ms, and 18 at the 99th percentile. So hosts that give their cores might keep 25 ms, but no whole round shows it.
+
+**A fault, and traces.** In round 6 one bank's leader was killed at 50 s and stayed down. It had another 1.1 s later. A follower searched for flows again beside its range, which ended 3 s after the rings.
+The round took 164 s, like rounds 3 and 4, but a hub voter that lost a third of its cores may hide the fault's cost. No range and no hub voter was killed.
+
+Meanwhile 480 traces of five hops were started, three a second, from the hub's site. All 2,400 alerts came, and none twice. The fifth took **2.2 s, 5.0 at the 99th percentile and 6.0 at worst**.
+That includes the client's own round trips, and its polling every 0.2 s. Each leader's node grew from 2.8 to about 8 GiB of resident memory. Available memory hardly fell, so that is probably mapped files.
+
+**Between rounds each hub voter keeps 3.5 GB of disk**, in deleted temporary files that its engine still maps. That did not grow over four rounds, and `du` does not show it.
