@@ -211,3 +211,14 @@ So they must begin at the request, and are nearly as long as the rest. About 45 
 A bank then costs about 600 CPU s, so nine and the hub are a little over 6,000. The first pairs leave within 15 s only with the sure pairs.
 
 What is left to gain is in the search for slow modes. A third of this bank's accounts lie outside all cores.
+
+## On the stand-in
+
+Its banks have one node each, and are not divided. `bench round --nights 1 --seed 6421`, alternately on a machine of 32 cores that ran nothing else, in seconds and CPU seconds:
+
+| | First round | Later round |
+|---|---|---|
+| 6ddab9b1 | 8.48, 8.14, 8.13; 147, 146, 138 | 7.05, 7.24, 6.94; 112, 113, 105 |
+| 5dea5c94 | 12.47, 8.03, 7.94; 238, 156, 154 | 6.99, 6.36, 6.39; 119, 110, 111 |
+
+The host was short of CPU in the first run of each. **A later round is a tenth shorter, and costs as much CPU**, where the aim was half. That includes any preparation that ran beside it, which was not counted apart.
