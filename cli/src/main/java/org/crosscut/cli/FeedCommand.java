@@ -9,6 +9,8 @@ import org.crosscut.lab.feed.Feeder;
 import org.crosscut.lab.feed.MadeUpGraph;
 import org.crosscut.lab.generate.AccountIds;
 import org.crosscut.lab.generate.HardGraph;
+import org.crosscut.lab.generate.Market;
+import org.crosscut.lab.generate.Month;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Option;
       "  crosscut feed cluster --accounts 3333333 --k 2000",
       "  crosscut feed consortium --accounts 400000000 --k 2000 --only bank3",
       "  crosscut feed cluster --accounts 3333333 --k 2000 --scattered --day 2027-01-28 --days 28",
+      "  crosscut feed cluster --accounts 1000000 --month --day 2027-01-30 --days 30",
       "  crosscut feed cluster --accounts 3333333 --k 2000 --night 1 --rate 60000 --seconds 60"
     })
 final class FeedCommand extends FolderAction {
@@ -55,6 +58,13 @@ final class FeedCommand extends FolderAction {
       description =
           "Communities span three banks, and transfers that leave them join any two accounts.")
   private boolean scattered;
+
+  @Option(
+      names = "--month",
+      description =
+          "Days of a month with 40 transfers an account, all with ids: uneven banks, large"
+              + " merchants, and pairs that repeat and mostly cross banks. Needs --day.")
+  private boolean month;
 
   @Option(names = "--families", paramLabel = "N", description = "Nest communities, N in a family.")
   private int families;
@@ -104,6 +114,13 @@ final class FeedCommand extends FolderAction {
     if (days < 1 || (days > 1 && (day == null || rate != null))) {
       throw new Failure("--days must be positive, needs --day, and does not go with --rate.");
     }
+    if (month
+        && (day == null
+            || transfers != null
+            || firstBankShare != null
+            || !uneven.market().equals(Market.TIDY))) {
+      throw new Failure("--month needs --day, and sets the transfers and the market itself.");
+    }
     int clusters = k == null ? HardGraph.k(accounts) : k;
     int ringCount = rings == null ? clusters / 10 : rings;
     MadeUpGraph graph =
@@ -118,8 +135,10 @@ final class FeedCommand extends FolderAction {
             ids,
             uneven.market(),
             scattered,
-            families);
-    long loaded = transfers == null ? 15L * accounts : transfers;
+            families,
+            month);
+    long anAccount = month ? Month.TRANSFERS_AN_ACCOUNT : 15;
+    long loaded = transfers == null ? anAccount * accounts : transfers;
     try (ClusterClient cluster = client()) {
       List<String> banks = only == null ? cluster.banks() : List.of(only);
       Feeder feeder =
@@ -129,7 +148,7 @@ final class FeedCommand extends FolderAction {
               banks,
               night,
               rate == null ? loaded : (long) rate * seconds,
-              new Feeder.Columns(day, days, transactionIds));
+              new Feeder.Columns(day, days, transactionIds || month));
       long began = System.nanoTime();
       long owned =
           rate == null

@@ -26,6 +26,7 @@ import org.crosscut.lab.generate.Batches;
 import org.crosscut.lab.generate.Batches.Batch;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Flow;
+import org.crosscut.lab.generate.Month;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public final class Feeder {
 
   /** The same, with room for a date and a transaction id. */
   private static final int OWNED_A_WIDE_BATCH = 12_000;
+
+  /** The same, so that one batch holds a whole chunk of a month. */
+  private static final int OWNED_A_MONTHS_BATCH = 13_000;
 
   /** The heap that a sender holds for each bank: a batch, and the buffer that it grew in. */
   private static final long BYTES_A_BANK = 12 << 20;
@@ -106,10 +110,15 @@ public final class Feeder {
   }
 
   private Day day(int index) {
+    LocalDate date = columns.day == null ? null : columns.day.minusDays(columns.days - 1L - index);
+    if (graph.month() && date != null) {
+      // The date alone decides, so days can be added, or split over several feeds.
+      return new Day(dataset.part((int) date.toEpochDay(), Month.DAYS), name + date + "/", date);
+    }
     return new Day(
         dataset.part(index, columns.days),
         columns.days == 1 ? name : "%s%d-of-%d/".formatted(name, index + 1, columns.days),
-        columns.day == null ? null : columns.day.minusDays(columns.days - 1L - index));
+        date);
   }
 
   /** As many as keep the banks busy, if they fit in half of the heap that the accounts leave. */
@@ -119,7 +128,8 @@ public final class Feeder {
 
   private void load(int index, Reporter reporter) {
     Day day = day(index);
-    int ownedABatch = columns.equals(Columns.FIVE) ? OWNED_A_BATCH : OWNED_A_WIDE_BATCH;
+    int wide = graph.month() ? OWNED_A_MONTHS_BATCH : OWNED_A_WIDE_BATCH;
+    int ownedABatch = columns.equals(Columns.FIVE) ? OWNED_A_BATCH : wide;
     int transfersABatch = (int) (ownedABatch / largestShare);
     int chunksAGroup = Math.max(1, transfersABatch / Dataset.DRAWS_PER_CHUNK);
     int groups = Math.ceilDiv(day.transfers.chunks(), chunksAGroup);
@@ -164,7 +174,7 @@ public final class Feeder {
     Queue<Runnable> ready = new ArrayDeque<>();
     AtomicInteger chunk = new AtomicInteger();
     long[] sent = new long[dataset.banks()];
-    Day day = day(0);
+    Day day = new Day(dataset, name, columns.day);
     for (Duration left = length; left.isPositive(); left = left.minus(REPORTED_SPAN)) {
       Duration span = Collections.min(List.of(left, REPORTED_SPAN));
       // Made beforehand, so that making them is not timed.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstBankShare of the communities; absent if the banks are equal
  * @param scattered as {@link Payments#scattered}
  * @param families how many communities are nested in each; 0 for none
+ * @param month as {@link Payments#month}
  */
 public record MadeUpGraph(
     int accounts,
@@ -30,7 +31,8 @@ public record MadeUpGraph(
     AccountIds ids,
     Market market,
     boolean scattered,
-    int families) {
+    int families,
+    boolean month) {
   private static final double AWAY_SHARE = 0.07;
 
   /** One night's transfers among a cluster's banks, which must be named bank0, bank1 and so on. */
@@ -45,6 +47,7 @@ public record MadeUpGraph(
             .processors(processors)
             .night(night);
     if (scattered) payments.scattered();
+    if (month) payments.month();
     if (families != 0) payments.families(families);
     Dataset dataset =
         (firstBankShare == null ? payments : payments.firstBank(firstBankShare)).build();

@@ -90,15 +90,19 @@ public record Dataset(
     }
   }
 
-  /** One of {@code count} even parts of every flow's draws, such as a day's. */
+  /**
+   * One of {@code count} even parts of every flow's draws, such as a day's. Past the last they
+   * begin again, with other random numbers.
+   */
   public Dataset part(int index, int count) {
     if (count == 1) return this;
     List<Flow> parts = new ArrayList<>();
     for (Flow flow : flows) {
-      long first = flow.draws() * index / count;
+      int turn = Math.floorMod(index, count);
+      long first = flow.draws() * turn / count;
       parts.add(
           new Flow(
-              flow.draws() * (index + 1) / count - first,
+              flow.draws() * (turn + 1) / count - first,
               (draw, random, sink) -> flow.rule().draw(first + draw, random, sink)));
     }
     return new Dataset(

@@ -42,6 +42,7 @@ public final class Payments {
   private int night;
   private int familySize = 1;
   private boolean scattered;
+  private boolean month;
   private Market market = Market.TIDY;
 
   final long transfers;
@@ -142,6 +143,12 @@ public final class Payments {
     return amounts(Amounts.logNormal(1.3, Double.POSITIVE_INFINITY));
   }
 
+  /** The shape of a {@link Month}, in place of a market. Comes after {@link #banks}. */
+  public Payments month() {
+    month = true;
+    return scattered().market(Month.MARKET);
+  }
+
   /** Deals accounts to banks at random. */
   Payments hashedBanks() {
     return market(new Market(0, 1, 0, 0, 0));
@@ -158,9 +165,15 @@ public final class Payments {
 
   public Dataset build() {
     Communities communities = communities();
-    byte[] bankOf = communities.banks(awayShare, banks * processorsABank + market.merchants());
+    int merchants = month ? Month.MERCHANTS : market.merchants();
+    byte[] bankOf = communities.banks(awayShare, banks * processorsABank + merchants);
     chooseFreely(bankOf);
-    Flow ordinary = new Flow(transfers, (_, random, sink) -> pay(communities, random, sink));
+    Flow ordinary =
+        new Flow(
+            transfers,
+            month
+                ? monthly(communities, bankOf)
+                : (_, random, sink) -> pay(communities, random, random, sink));
     Dataset base =
         new Dataset(
             banks, bankOf, communities::of, Map.of(), List.of(ordinary), Hashing.mix(seed, night));
@@ -195,11 +208,24 @@ public final class Payments {
       base.bankOf()[first + index] = (byte) (index % banks);
     return base.withFlow(
         Math.round(BUSY_SHARE * transfers),
-        (_, random, sink) -> {
-          double draw = random.nextDouble();
-          int payer = communities.member(communities.any(random), random);
-          sink.transfer(payer, first + (int) (draw * draw * count), amounts.draw(random));
-        });
+        (_, random, sink) -> payMerchant(communities, first, count, random, sink));
+  }
+
+  private Flow.Rule monthly(Communities communities, byte[] bankOf) {
+    int first = bankOf.length - Month.MERCHANTS;
+    Arrays.fill(bankOf, first, bankOf.length, (byte) (banks - 1));
+    return Month.rule(
+        (ends, amount, sink) -> pay(communities, ends, amount, sink),
+        (_, random, sink) -> payMerchant(communities, first, Month.MERCHANTS, random, sink),
+        accounts,
+        seed);
+  }
+
+  private void payMerchant(
+      Communities communities, int first, int count, SplittableRandom random, Flow.Sink sink) {
+    double draw = random.nextDouble();
+    int payer = communities.member(communities.any(random), random);
+    sink.transfer(payer, first + (int) (draw * draw * count), amounts.draw(random));
   }
 
   /** Each pair lies in one community, and moves a cent at a time so as not to outweigh it. */
@@ -245,7 +271,8 @@ public final class Payments {
     return shares;
   }
 
-  private void pay(Communities communities, SplittableRandom random, Flow.Sink sink) {
+  private void pay(
+      Communities communities, SplittableRandom random, SplittableRandom amount, Flow.Sink sink) {
     int from = communities.any(random);
     int to = from;
     double kind = random.nextDouble();
@@ -255,7 +282,7 @@ public final class Payments {
           kind < mixing * SCATTERED_SAME_BANK_SHARE
               ? communities.anyAccountBeside(payer, awayShare, random)
               : communities.anyAccount(random);
-      sink.transfer(payer, payee, amounts.draw(random));
+      sink.transfer(payer, payee, amounts.draw(amount));
       return;
     }
     if (kind < mixing * SAME_BANK_SHARE) {
@@ -271,9 +298,9 @@ public final class Payments {
         || communities.mayConcern(sink, from, payer, awayShare)
         || communities.mayConcern(sink, to, payee, awayShare)) {
       sink.transfer(
-          communities.member(from, payer), communities.member(to, payee), amounts.draw(random));
+          communities.member(from, payer), communities.member(to, payee), amounts.draw(amount));
     } else {
-      amounts.skip(random);
+      amounts.skip(amount);
       sink.pass();
     }
   }
