@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
       "  crosscut bench stream --accounts 500000 --k 300",
       "  crosscut bench bulk --accounts 1000000",
       "  crosscut bench nights --accounts 500000 --k 300 --nodes 3",
-      "  crosscut bench hub --accounts 400000000 --nodes 5",
+      "  crosscut bench hub --accounts 400000000 --nodes 5 --upload 33 --stagger 15",
       "  crosscut bench traces --reports 10"
     })
 final class BenchCommand extends Action {
@@ -70,6 +70,15 @@ final class BenchCommand extends Action {
   @Option(names = "--planted", paramLabel = "N", description = "hub: plant so many, and not k.")
   private @Nullable Integer planted;
 
+  @Option(names = "--upload", paramLabel = "SECONDS", description = "hub: how long each takes.")
+  private double uploadSeconds;
+
+  @Option(
+      names = "--stagger",
+      paramLabel = "SECONDS",
+      description = "hub: how much later the last bank uploads than the first.")
+  private double staggerSeconds;
+
   @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
   private @Nullable Long seed;
 
@@ -82,7 +91,8 @@ final class BenchCommand extends Action {
   @Option(
       names = "--nights",
       paramLabel = "N",
-      description = "round: later rounds to time, by default 2. nights: by default 30.")
+      description =
+          "round: later rounds to time, by default 2. nights: by default 30. hub: by default 1.")
   private @Nullable Integer nights;
 
   @Option(names = "--verify", description = "round: check the first against every promise.")
@@ -147,11 +157,11 @@ final class BenchCommand extends Action {
                 .run(rig);
         case HUB ->
             HubBench.run(
-                accounts,
-                Objects.requireNonNullElse(planted, k),
+                new HubBench.Graph(accounts, Objects.requireNonNullElse(planted, k), chosen),
                 k,
                 nodesPerSite,
-                chosen,
+                new HubBench.Pace(uploadSeconds, staggerSeconds),
+                Objects.requireNonNullElse(nights, 1),
                 line -> terminal.print("%s", line));
         case TRACES -> new TraceBench(rig, accounts, reports, chosen).run(cluster, nodesPerSite);
         case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
@@ -30,7 +31,7 @@ import org.crosscut.protocol.wire.EdgePage;
  */
 public final class HubBench {
   private static final String LAST_STAGE = "score";
-  private static final String FIRST_AFTER_UPLOADS = "components";
+  private static final String FIRST_AFTER_MERGE = "measure at banks";
   private static final double GIGA = 1e9;
   private static final double MEGA = 1e6;
 
@@ -40,8 +41,15 @@ public final class HubBench {
   private final List<SteppedTeam> ranks = new CopyOnWriteArrayList<>();
   private String stage = "";
   private final Spent first;
-  private Spent uploaded;
+  private Spent merged;
   private Spent last;
+
+  /**
+   * How the uploads come. At full size one takes 33 s.
+   *
+   * @param staggerSeconds from the first bank's start to the last one's
+   */
+  public record Pace(double uploadSeconds, double staggerSeconds) {}
 
   private record Spent(long nanos, long cpuNanos, long exchanges, long sentBytes) {}
 
@@ -49,35 +57,66 @@ public final class HubBench {
     private static final long serialVersionUID = 1;
   }
 
-  private HubBench(MadeUpSample sample, int k, Consumer<String> out) {
+  private HubBench(MadeUpSample sample, MadeUpBanks banks, Consumer<String> out) {
     this.sample = sample;
-    this.banks = new MadeUpBanks(sample, k);
+    this.banks = banks;
     this.out = out;
     this.first = spent();
-    this.uploaded = first;
+    this.merged = first;
     this.last = first;
   }
 
-  /** Seeks k clusters where so many are planted. */
+  /** What is planted in the uploads. */
+  public record Graph(int accounts, int clusters, long seed) {}
+
+  /** Seeks k clusters, once for each night. The compiler works on during the first. */
   public static void run(
-      int accounts, int planted, int k, int ranks, long seed, Consumer<String> out) {
+      Graph graph, int k, int ranks, Pace pace, int nights, Consumer<String> out) {
     if (ranks < 1) throw new Refusal("the hub needs at least one rank, got " + ranks);
-    List<String> names = IntStream.range(0, MadeUpSample.BANKS).mapToObj(b -> "bank" + b).toList();
-    double epsilon = RoundSpec.DEFAULT_EPSILON;
     RoundSpec spec =
         new RoundSpec(
-            MadeUpBanks.ROUND, k, epsilon, seed, Method.MULTILEVEL, names, false, Weighting.AMOUNT);
-    HubBench bench = new HubBench(new MadeUpSample(accounts, planted, seed), k, out);
-    bench.requireHeap(ranks * HubMemory.bytes(spec, accounts, bench.sample.ghosts(), ranks));
-    out.accept("| Stage | Seconds | CPU seconds | Exchanges | MB sent | Heap, GB | Files, GB |");
-    out.accept("|---|--:|--:|--:|--:|--:|--:|");
-    LocalTeams.run(ranks, team -> bench.runRank(spec, team));
-    bench.report("after the uploads", bench.uploaded, bench.last);
-    bench.report("all", bench.first, bench.last);
-    bench.judge();
+            MadeUpUploads.ROUND,
+            k,
+            RoundSpec.DEFAULT_EPSILON,
+            graph.seed,
+            Method.MULTILEVEL,
+            IntStream.range(0, MadeUpSample.BANKS).mapToObj(b -> "bank" + b).toList(),
+            false,
+            Weighting.AMOUNT);
+    MadeUpSample sample = new MadeUpSample(graph.accounts, graph.clusters, graph.seed);
+    requireHeap(ranks * HubMemory.bytes(spec, graph.accounts, sample.ghosts(), ranks), out);
+    try (MadeUpUploads uploads = new MadeUpUploads(sample)) {
+      out.accept(
+          String.format(
+              Locale.ROOT,
+              "%,d vertices and %,d edges come in %,.0f MB",
+              (long) MadeUpSample.BANKS * sample.rows(),
+              uploads.edges(),
+              uploads.bytes() / MEGA));
+      for (int night = 0; night < nights; night++) {
+        new HubBench(sample, new MadeUpBanks(sample, uploads, pace, k), out).run(spec, ranks);
+      }
+    }
   }
 
-  private void requireHeap(long bytes) {
+  private void run(RoundSpec spec, int teamSize) {
+    out.accept("| Stage | Seconds | CPU seconds | Exchanges | MB sent | Heap, GB | Files, GB |");
+    out.accept("|---|--:|--:|--:|--:|--:|--:|");
+    try (Aside<Spent> lastByte = new Aside<>("clock", this::atLastByte)) {
+      LocalTeams.run(teamSize, team -> runRank(spec, team));
+      report("until the components", first, merged);
+      report("of that, after the last byte", lastByte.await(), merged);
+    }
+    report("all", first, last);
+    judge();
+  }
+
+  private Spent atLastByte() {
+    banks.await(MadeUpSample.BANKS - 1, 1);
+    return spent();
+  }
+
+  private static void requireHeap(long bytes, Consumer<String> out) {
     if (bytes / 2 > Runtime.getRuntime().maxMemory()) {
       throw new Refusal(
           "these ranks need about %d GiB of heap together; give it with CROSSCUT_OPTS=-Xmx…"
@@ -101,7 +140,7 @@ public final class HubBench {
     if (!stage.isEmpty()) report(stage, last, now);
     stage = next;
     last = now;
-    uploaded = next.equals(FIRST_AFTER_UPLOADS) ? now : uploaded;
+    merged = next.equals(FIRST_AFTER_MERGE) ? now : merged;
     if (next.equals(LAST_STAGE)) throw new Finished();
   }
 
@@ -146,14 +185,7 @@ public final class HubBench {
     for (Agreement ofBank : Parallel.map(MadeUpSample.BANKS, this::agreement)) {
       ofBank.cells().forEach(cell -> all.add(cell[0], cell[1], cell[2]));
     }
-    out.accept(
-        String.format(
-            Locale.ROOT,
-            "%,d vertices and %,d edges came in %,.0f MB. Adjusted Rand index: %.4f",
-            (long) MadeUpSample.BANKS * sample.rows(),
-            banks.edges(),
-            banks.bytes() / MEGA,
-            all.adjustedRandIndex()));
+    out.accept(String.format(Locale.ROOT, "Adjusted Rand index: %.4f", all.adjustedRandIndex()));
   }
 
   private Agreement agreement(int bank) {

@@ -1,19 +1,17 @@
 package org.crosscut.lab.bench;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.EarlierLabels;
@@ -21,50 +19,36 @@ import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.PageBundles;
-import org.crosscut.protocol.wire.RosterPage;
-import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
-import org.crosscut.protocol.wire.UploadTerms;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
  * Answers a hub as the banks of a {@link MadeUpSample} would on a later night, up to their sums.
- * Each message is made when it is asked for, so the uploads take neither memory nor disk.
  */
 final class MadeUpBanks implements Courier {
-  static final long ROUND = 2;
-
   /** One account in so many was not in the last clustering. */
   private static final int NEW_ACCOUNTS = 64;
-
-  /** One row in so many has its pairs added after the draw. */
-  private static final int ADDED_ROWS = 50;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final MadeUpSample sample;
+  private final MadeUpUploads uploads;
+  private final HubBench.Pace pace;
   private final int k;
   private final int[] blockStarts;
-  private final int rosterPages;
-
-  /** By bank and part. */
-  private final byte[][][] entries;
-
-  private final CountDownLatch unsent;
+  private final long beganNanos = System.nanoTime();
   private final Map<From, byte[]> heard = new ConcurrentHashMap<>();
   private final LongAdder cpuNanos = new LongAdder();
-  private final LongAdder edges = new LongAdder();
-  private final LongAdder bytes = new LongAdder();
 
-  MadeUpBanks(MadeUpSample sample, int k) {
+  /** Their uploads begin now. */
+  MadeUpBanks(MadeUpSample sample, MadeUpUploads uploads, HubBench.Pace pace, int k) {
     this.sample = sample;
+    this.uploads = uploads;
+    this.pace = pace;
     this.k = k;
     this.blockStarts = sample.blockStarts();
-    this.rosterPages = RosterPage.count(sample.rows());
-    this.entries = new byte[MadeUpSample.BANKS][rosterPages + 3 * EdgePage.count(sample.rows())][];
-    this.unsent = new CountDownLatch(entries.length * entries[0].length);
   }
 
   /** What making the messages has cost so far. */
@@ -72,12 +56,16 @@ final class MadeUpBanks implements Courier {
     return cpuNanos.sum();
   }
 
-  long edges() {
-    return edges.sum();
-  }
-
-  long bytes() {
-    return bytes.sum();
+  /** Waits until so much of a bank's pages has come. The last bank is the latest. */
+  void await(int bank, double share) {
+    double late = share == 0 ? 0 : pace.staggerSeconds() * bank / (MadeUpSample.BANKS - 1);
+    long due = beganNanos + (long) ((late + share * pace.uploadSeconds()) * 1e9);
+    try {
+      TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
   }
 
   @Override
@@ -101,15 +89,14 @@ final class MadeUpBanks implements Courier {
             ? whole(bank, topic)
             : piece(bank, topic.substring(0, slash), Integer.parseInt(topic.substring(slash + 1)));
     cpuNanos.add(THREADS.getCurrentThreadCpuTime() - began);
-    bytes.add(body.length);
     return body;
   }
 
   private byte[] whole(int bank, String topic) {
     return switch (topic) {
-      case UploadHeader.TOPIC -> sample.header(bank, Map.of()).encode();
+      case UploadHeader.TOPIC -> uploads.announcement(bank);
       case Upload.TOPIC -> index(bank);
-      case EarlierLabels.TOPIC -> EarlierLabels.encodeRound(ROUND - 1);
+      case EarlierLabels.TOPIC -> EarlierLabels.encodeRound(MadeUpUploads.ROUND - 1);
       case Watchlist.NON_MEMBERS_TOPIC -> Watchlist.encodeHasNonMembers(false);
       default -> throw new IllegalArgumentException("no bank sends " + topic);
     };
@@ -132,49 +119,13 @@ final class MadeUpBanks implements Courier {
   }
 
   private byte[] part(int bank, int number) {
-    byte[] body =
-        number < rosterPages ? sample.roster(bank, number) : layer(bank, number - rosterPages);
-    synchronized (this) {
-      // Where a block crosses ranks, both fetch its pages.
-      boolean isNew = entries[bank][number] == null;
-      entries[bank][number] = Upload.entry(body);
-      if (isNew) unsent.countDown();
-    }
-    return Upload.part(ROUND, bank, 1, number, body);
-  }
-
-  /** All early parts come first, then the far ones and then the near. */
-  private byte[] layer(int bank, int number) {
-    int pages = EdgePage.count(sample.rows());
-    EdgePage page = sample.page(bank, number % pages);
-    int targets = sample.header(bank, Map.of()).ghostStarts()[MadeUpSample.BANKS];
-    if (number >= 2 * pages) return SplitPage.of(page, blockStarts, targets).near();
-    byte[] early = SplitPage.early(drawn(page), blockStarts, targets);
-    if (number < pages) return early;
-    edges.add(page.target().length);
-    return SplitPage.after(early, page, blockStarts, targets).far();
-  }
-
-  private static EdgePage drawn(EdgePage page) {
-    int[] start = new int[page.rows() + 1];
-    IntArrayList target = new IntArrayList(page.target().length);
-    for (int i = 0; i < page.rows(); start[++i] = target.size()) {
-      int count = i % ADDED_ROWS == 0 ? 0 : page.start()[i + 1] - page.start()[i];
-      target.addElements(target.size(), page.target(), page.start()[i], count);
-    }
-    return new EdgePage(page.firstRow(), start, target.toIntArray(), page.step());
+    await(bank, uploads.turn(bank, number));
+    return uploads.part(bank, number);
   }
 
   private byte[] index(int bank) {
-    try {
-      unsent.await();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Aborted("interrupted", e);
-    }
-    UploadHeader header = sample.header(bank, Map.of(UploadHeader.MEASURED, 0.0));
-    UploadTerms terms = new UploadTerms(UploadTerms.Pages.SPLIT_EARLY, 0);
-    return Upload.index(ROUND, bank, header, Packed.join(entries[bank]), terms);
+    await(bank, 1);
+    return uploads.index(bank);
   }
 
   private int[] earlier(int bank, int page) {

@@ -11,16 +11,20 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class HubBenchTest {
+  private static final HubBench.Pace PACE = new HubBench.Pace(0.2, 0.1);
+
   @Test
   void theHubFindsWhatWasPlantedInTheUploads() {
     List<String> lines = new ArrayList<>();
-    HubBench.run(400_000, 50, 50, 5, 1, lines::add);
+    HubBench.run(new HubBench.Graph(400_000, 50, 1), 50, 5, PACE, 1, lines::add);
     String last = lines.getLast();
     assertTrue(Double.parseDouble(last.substring(last.lastIndexOf(' '))) > 0.98, last);
   }
 
   @Test
   void tooFewAccountsForTheClustersAreRefused() {
-    assertThrows(Refusal.class, () -> HubBench.run(1000, 50, 50, 1, 1, _ -> {}));
+    assertThrows(
+        Refusal.class,
+        () -> HubBench.run(new HubBench.Graph(1000, 50, 1), 50, 1, PACE, 1, _ -> {}));
   }
 }
