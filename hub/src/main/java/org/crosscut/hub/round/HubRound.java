@@ -5,9 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.crosscut.base.Aside;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LastingTeam;
@@ -87,30 +85,17 @@ public final class HubRound {
 
     progress.stage("labels");
     LabelPost post = new LabelPost(merged, solution.label(), k, limit);
-    Optional<ClusterTotals> sent = post.send(courier, solved.fresh().survey());
+    ClusterTotals totals = post.send(courier);
     progress.stage("refine at banks");
-    RingPost rings;
-    History.Names names;
-    double[] cuts;
-    Aside<Supplier<ClusterTotals>> exact =
-        new Aside<>(
-            "totals",
-            () ->
-                sent.isPresent()
-                    ? sent::get
-                    : ClusterTotals.measureApart(graph, solution.label(), k));
-    try {
-      Shortlist found =
-          new Screening(merged, courier).run(solved.fresh().survey(), solution.label(), limit);
-      Proposing proposing = new Proposing(solved, found, previous, courier);
-      int[] refined = post.receiveChanges(courier);
-      rings = proposing.finish();
-      names = history.name(refined, k, limit, previous);
-      post.sendIds(courier, names.ids());
-      cuts = FinalCuts.after(graph, exact.await().get(), solution.label(), refined);
-    } finally {
-      exact.stop();
-    }
+    Shortlist found =
+        new Screening(merged, courier).run(solved.fresh().survey(), solution.label(), limit);
+    Proposing proposing = new Proposing(solved, found, previous, courier);
+    int[] refined = post.receiveChanges(courier);
+    progress.stage("ids and cuts");
+    RingPost rings = proposing.finish();
+    History.Names names = history.name(refined, k, limit, previous);
+    post.sendIds(courier, names.ids());
+    double[] cuts = FinalCuts.after(graph, totals, solution.label(), refined);
     Lineage lineage = names.lineage();
     if (team.rank() > 0) {
       return Optional.empty();

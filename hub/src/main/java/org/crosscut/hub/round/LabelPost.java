@@ -2,7 +2,6 @@ package org.crosscut.hub.round;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.crosscut.base.Parallel;
@@ -14,7 +13,6 @@ import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.PageBundles;
-import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Holds;
 
@@ -24,9 +22,6 @@ import org.crosscut.spectral.refine.Holds;
  * collective.
  */
 final class LabelPost {
-  /** A pass over so many vertices takes under a second. */
-  private static final int MOST_SUMMED_AT_ONCE = 1 << 23;
-
   private final Merged merged;
   private final Team team;
   private final int[] label;
@@ -44,25 +39,17 @@ final class LabelPost {
     this.shortLists = new ShortLists(merged, label, k, limit);
   }
 
-  /**
-   * In the order in which the banks need them. Returns the totals if they are exact. In a large
-   * graph that takes a pass which the banks need not wait for.
-   */
-  Optional<ClusterTotals> send(Courier courier, Survey survey) {
-    Graph graph = merged.graph();
+  /** In the order in which the banks need them. Returns the exact totals. */
+  ClusterTotals send(Courier courier) {
     tellBanks(courier, Assignment.TOPIC, new Assignment(limit)::encode);
     sendPages(courier, Assignment.TOPIC, this::encodeLabels);
     shortLists.send(courier);
-    boolean isLarge = graph.partition().total() > MOST_SUMMED_AT_ONCE;
-    ClusterTotals totals =
-        isLarge
-            ? ClusterTotals.estimate(graph, survey, label, k)
-            : ClusterTotals.measure(graph, label, k);
+    Holds.Measured measured = Holds.measure(merged.graph(), label, k);
+    ClusterTotals totals = measured.totals();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals.encode()));
-    byte[] hold = Holds.measure(graph, label, k);
-    sendPages(courier, Assignment.HOLDS_TOPIC, number -> encodeHolds(number, hold));
+    sendPages(courier, Assignment.HOLDS_TOPIC, number -> encodeHolds(number, measured.hold()));
     shortLists.mend(courier);
-    return isLarge ? Optional.empty() : Optional.of(totals);
+    return totals;
   }
 
   /** The ids are by label. */

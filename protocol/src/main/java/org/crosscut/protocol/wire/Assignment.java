@@ -23,7 +23,6 @@ import org.crosscut.base.codec.Envelope;
 public record Assignment(int limit) {
   public static final String TOPIC = "assignment";
 
-  /** In a large graph the hub estimates these. */
   public static final String TOTALS_TOPIC = "assignment-totals";
 
   /** These take the hub a pass, during which the banks swap their ghosts' labels. */

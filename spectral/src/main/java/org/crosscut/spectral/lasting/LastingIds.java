@@ -21,6 +21,9 @@ public final class LastingIds {
   /** A fresh solution that moves no more than this share of the accounts is taken as it is. */
   private static final double QUIET_SHARE = 0.03;
 
+  /** So many tell that share well enough. Stray labels give a whole graph millions of cells. */
+  private static final int SAMPLED_ACCOUNTS = 1 << 22;
+
   /** The old partition's mean conductance may be this factor of the fresh one's, plus a slack. */
   private static final double MEAN_FACTOR = 1.05;
 
@@ -51,7 +54,7 @@ public final class LastingIds {
    * nothing. It needs no array, so the labels of a usual night can leave as they are.
    */
   public static boolean isQuiet(Graph graph, Solution fresh, int[] earlier, int k) {
-    Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
+    Overlaps overlaps = Overlaps.sample(graph, fresh.label(), earlier, SAMPLED_ACCOUNTS);
     int[] id =
         graph.team().rank() == 0 ? Matching.ids(overlaps, k, k + fresh.islands()) : new int[0];
     long[] movedAndAll = new long[2];

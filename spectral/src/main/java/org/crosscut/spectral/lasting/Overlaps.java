@@ -22,16 +22,31 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   public static final int UNKNOWN = -2;
 
   private static final int GRAIN = 1 << 16;
+  private static final int RUN = 1 << 12;
 
   /** The arrays are by owned vertex. Collective. */
   public static Overlaps count(Graph graph, int[] label, int[] earlier) {
+    return count(graph, label, earlier, RUN);
+  }
+
+  /** Of about so many accounts, evenly spread, or of all in a smaller graph. */
+  static Overlaps sample(Graph graph, int[] label, int[] earlier, int accounts) {
+    long taken = Math.ceilDiv((long) RUN * accounts, graph.partition().total());
+    return count(graph, label, earlier, (int) Math.min(RUN, taken));
+  }
+
+  /** Counts the first so many of each run. */
+  private static Overlaps count(Graph graph, int[] label, int[] earlier, int taken) {
     Team team = graph.team();
     Long2IntOpenHashMap mine = new Long2IntOpenHashMap();
     Parallel.forRange(
         graph.owned(),
         GRAIN,
         (from, to) -> {
-          Long2IntOpenHashMap chunk = countChunk(label, earlier, from, to);
+          Long2IntOpenHashMap chunk = new Long2IntOpenHashMap();
+          for (int first = from; first < to; first += RUN) {
+            add(label, earlier, first, Math.min(to, first + taken), chunk);
+          }
           synchronized (mine) {
             chunk
                 .long2IntEntrySet()
@@ -78,8 +93,7 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
     return table;
   }
 
-  private static Long2IntOpenHashMap countChunk(int[] label, int[] earlier, int from, int to) {
-    Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
+  private static void add(int[] label, int[] earlier, int from, int to, Long2IntOpenHashMap cells) {
     // Both labels come in runs.
     for (int v = from, end; v < to; v = end) {
       end = v + 1;
@@ -88,7 +102,6 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
       }
       cells.addTo(key(label[v], earlier[v]), end - v);
     }
-    return cells;
   }
 
   private static long key(int now, int before) {

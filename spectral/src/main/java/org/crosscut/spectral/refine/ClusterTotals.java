@@ -1,8 +1,6 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
@@ -11,11 +9,8 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
-import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Sample;
-import org.crosscut.spectral.pass.Survey;
-import org.crosscut.spectral.pass.Vertices;
 
 /**
  * The accounts, volume and cut of each of the k clusters. Version 1 on the wire:
@@ -32,8 +27,6 @@ public final class ClusterTotals {
   static final int CUT = 2;
   static final int FIELDS = 3;
   private static final int VERSION = 1;
-
-  private static final double HEAVY_SHARE = 1e-3;
 
   /** {@link #FIELDS} numbers a cluster. */
   private final double[] values;
@@ -62,36 +55,9 @@ public final class ClusterTotals {
     return new ClusterTotals(all);
   }
 
-  /**
-   * The same, but no few rows can mislead it. The volumes are the survey's, and the rows that weigh
-   * much in their cluster are all read. A sample only tells what share of the others' weight is
-   * cut.
-   */
-  public static ClusterTotals estimate(Graph graph, Survey survey, int[] label, int k) {
-    IntPredicate counts = v -> label[v] >= 0 && label[v] < k;
-    double[] volume = Vertices.sizes(graph, label, k, survey::degree);
-    long[] heavy =
-        Marks.where(
-            graph.owned(),
-            v -> counts.test(v) && survey.degree(v) > HEAVY_SHARE * volume[label[v]]);
-    Sample sample = Sample.of(graph, label, k);
-    long[] light = Marks.common(sample.rows(), Marks.others(heavy, graph.owned()));
-    double[] known = Collectives.sum(graph.team(), ofRows(graph, heavy, label, k));
-    double[] seen = Collectives.sum(graph.team(), ofRows(graph, light, label, k));
-    double[] all = new double[FIELDS * k];
-    for (int c = 0, at = 0; c < k; c++, at += FIELDS) {
-      double rest = seen[at + VOLUME] > 0 ? Math.max(0, volume[c] - known[at + VOLUME]) : 0;
-      all[at + ACCOUNTS] = sample.size()[c];
-      all[at + VOLUME] = known[at + VOLUME] + rest;
-      all[at + CUT] = known[at + CUT] + (rest > 0 ? rest * seen[at + CUT] / seen[at + VOLUME] : 0);
-    }
-    return new ClusterTotals(all);
-  }
-
-  /** The pass of {@link #measure}, which any thread may make. Only the result is collective. */
-  public static Supplier<ClusterTotals> measureApart(Graph graph, int[] label, int k) {
-    double[] own = Arrays.copyOf(ofAllRows(graph, label, k), FIELDS * k);
-    return () -> new ClusterTotals(Collectives.sum(graph.team(), own));
+  /** The sum of each rank's {@link #FIELDS} numbers a cluster. Collective. */
+  static ClusterTotals ofRanks(Graph graph, double[] own) {
+    return new ClusterTotals(Collectives.sum(graph.team(), own));
   }
 
   private static double[] ofAllRows(Graph graph, int[] label, int k) {
@@ -149,7 +115,7 @@ public final class ClusterTotals {
     }
   }
 
-  private static void addRow(int own, double volume, double cut, double[] sums) {
+  static void addRow(int own, double volume, double cut, double[] sums) {
     sums[FIELDS * own + ACCOUNTS]++;
     sums[FIELDS * own + VOLUME] += volume;
     sums[FIELDS * own + CUT] += cut;

@@ -31,69 +31,62 @@ public final class Holds {
 
   private Holds() {}
 
-  /** A class for each owned vertex. The labels are by slot. Collective. */
-  public static byte[] measure(Graph merged, int[] label, int k) {
+  /**
+   * What one pass over the merged graph tells the banks.
+   *
+   * @param hold a class for each owned vertex
+   * @param totals exact
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Measured(byte[] hold, ClusterTotals totals) {}
+
+  /** The labels are by slot. Collective. */
+  public static Measured measure(Graph merged, int[] label, int k) {
     return measure(merged, label, k, (rows, _, _) -> rows.paid());
   }
 
-  static byte[] measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
+  static Measured measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
     byte[] hold = new byte[merged.owned()];
+    double[] own =
+        merged.sumRows(
+            ClusterTotals.FIELDS * k,
+            (rows, from, to, sums) ->
+                classify(rows, from, to, paid.run(rows, from, to), label, hold, sums));
     Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
-    merged.forRows(
-        (rows, from, to) -> classify(rows, from, to, paid.run(rows, from, to), label, hold));
-    return hold;
+    return new Measured(hold, ClusterTotals.ofRanks(merged, own));
   }
 
   private static void classify(
-      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold) {
+      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold, double[] sums) {
     int[] start = rows.start();
-    float[] insides = paidInside(rows, from, to, paid, label);
+    float[] weight = rows.weight();
+    int[] heard = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
+    Hoist.arrays(start, weight, heard, paid);
     for (int v = from; v < to; v++) {
       int first = start[v - from];
       int end = start[v - from + 1];
-      float inside = insides[v - from];
-      if (inside == 0 && end - first < PAYERS_OF_PROCESSOR) continue;
-      float[] weight = rows.weight();
+      int own = label[v];
       double degree = 0;
+      double cut = 0;
       float all = 0;
+      float inside = 0;
       for (int e = first; e < end; e++) {
         degree += weight[e];
+        cut += weight[e] - ClusterTotals.ifSame(own, heard[e], weight[e]);
         all += paid[e];
+        inside += ClusterTotals.ifSame(own, heard[e], paid[e]);
       }
+      if (own >= 0 && own < sums.length / ClusterTotals.FIELDS)
+        ClusterTotals.addRow(own, degree, cut, sums);
       if (end - first >= PAYERS_OF_PROCESSOR
           && 2 * (all - inside) > degree
           && payers(paid, first, end) >= PAYERS_OF_PROCESSOR) {
         hold[v] = PINNED;
-      } else if (inside > 0 && hold[v] != PINNED) {
+      } else if (inside > 0) {
         int nearestPower = Math.getExponent(inside / Math.max(degree - all, 0) * Math.sqrt(2));
         hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);
       }
     }
-  }
-
-  /** By row, what its own cluster pays it. Few entries are paid, and only their labels are read. */
-  private static float[] paidInside(Rows rows, int from, int to, float[] paid, int[] label) {
-    int[] start = rows.start();
-    int[] payer = rows.target();
-    int[] place = new int[rows.size() + 1];
-    int[] rowsBegun = new int[place.length];
-    Hoist.arrays(start, payer, paid, label);
-    for (int row = 1; row < to - from; row++) rowsBegun[start[row]] = row;
-    int count = 0;
-    for (int e = 0, row = 0, size = rows.size(); e < size; e++) {
-      row = Math.max(row, rowsBegun[e]);
-      rowsBegun[count] = row;
-      place[count] = e;
-      count += -Float.floatToRawIntBits(paid[e]) >>> 31;
-    }
-    for (int i = 0; i < count; i++) payer[i] = payer[place[i]];
-    int[] heard = Neighbours.lookUpInPlace(payer, count, label);
-    float[] inside = new float[to - from];
-    for (int i = 0; i < count; i++) {
-      int row = rowsBegun[i];
-      inside[row] += ClusterTotals.ifSame(label[from + row], heard[i], paid[place[i]]);
-    }
-    return inside;
   }
 
   private static long payers(float[] paid, int from, int to) {

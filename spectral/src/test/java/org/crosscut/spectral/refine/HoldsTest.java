@@ -31,7 +31,14 @@ class HoldsTest {
             some[e] = rows.target()[e] % 3 == 0 ? rows.weight()[e] : 0;
           return some;
         };
-    byte[] hold = Holds.measure(graph, label, 2, paid);
+    Holds.Measured measured = Holds.measure(graph, label, 2, paid);
+    byte[] hold = measured.hold();
+    ClusterTotals exact = ClusterTotals.measure(graph, label, 2);
+    for (int c = 0; c < 2; c++) {
+      assertEquals(exact.accounts(c), measured.totals().accounts(c));
+      assertEquals(exact.volume(c), measured.totals().volume(c));
+      assertEquals(exact.cut(c), measured.totals().cut(c));
+    }
     int pinned = 0;
     for (int v = 0; v < VERTICES; v++) {
       double inside = 0;

@@ -93,7 +93,7 @@ class RefinementTest {
             whole,
             graph -> {
               byte[] hold =
-                  Holds.measure(graph, byClique(graph), 3, paidTo(graph.inHeap(), boundary));
+                  Holds.measure(graph, byClique(graph), 3, paidTo(graph.inHeap(), boundary)).hold();
               return IntStream.range(0, hold.length).map(v -> hold[v]).toArray();
             });
     assertEquals(4, Holds.ratio((byte) classes[0]));

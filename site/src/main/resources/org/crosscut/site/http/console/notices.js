@@ -11,7 +11,7 @@ const STEPS = [
   ['Sparsify', ['sparsify']],
   ['Solve', ['label table', 'solve at hub']],
   ['Refine', ['labels', 'refine at banks']],
-  ['Publish', ['score', 'score at hub', 'publishing']],
+  ['Publish', ['ids and cuts', 'score', 'score at hub', 'publishing']],
 ];
 const SPARSIFYING = 1;
 const SOLVING = 2;
