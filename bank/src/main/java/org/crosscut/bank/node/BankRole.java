@@ -21,7 +21,6 @@ import org.crosscut.bank.flows.FlowBrief;
 import org.crosscut.bank.flows.FlowFile;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
-import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.bank.traces.TraceBook;
@@ -305,11 +304,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     } catch (Aborted | Unavailable e) {
       // The round has just ended, or a damaged file is being mended.
     }
-    ShareMemory memory = ShareMemory.guess(accounts, pairs);
-    long bytes = Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
-    // The ranks of release 0.6 would all run one program.
-    if (spec.level() < Levels.FOURTH) return new Needs(1, 1, _ -> bytes);
-    return new Needs(pairs >= Layout.dividedPairs() ? SEATS : 1, SEATS, _ -> bytes, true);
+    return BankNeeds.of(accounts, pairs, searches, spec.level());
   }
 
   @Override

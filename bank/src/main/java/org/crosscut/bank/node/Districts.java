@@ -1,5 +1,8 @@
 package org.crosscut.bank.node;
 
+import static org.crosscut.bank.node.BankNeeds.ROUND_BYTES;
+import static org.crosscut.bank.node.BankNeeds.STANDING_BYTES;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Standing} districts at one voter, as its node sees them. */
 final class Districts {
   private static final int MOST = 2;
-
-  // For each pair of a district. A round's files may have to lie on the disk.
-  private static final long STANDING_BYTES = 12;
-  private static final long ROUND_BYTES = 11;
 
   /** A district that a round could fold now. */
   record Ready(Standing.Prepared prepared, long postings, long sinceMillis) {}

@@ -28,7 +28,7 @@ public final class Spill implements AutoCloseable {
   private static final long BYTES_BETWEEN_LOOKS = 16 << 20;
 
   /** With a margin for what other files take before they look. */
-  private static final long LEFT_FREE_BYTES = Disk.FLOOR_BYTES * 3 / 2;
+  public static final long LEFT_FREE_BYTES = Disk.FLOOR_BYTES * 3 / 2;
 
   private final FileChannel channel;
   private final LongSupplier freeBytes;
@@ -53,6 +53,12 @@ public final class Spill implements AutoCloseable {
     } catch (IOException e) {
       throw unusable(e);
     }
+  }
+
+  /** About what files in this folder could take. It need not exist yet. */
+  public static long roomBytes(Path folder) {
+    if (!Files.exists(folder)) return roomBytes(Disk.parent(folder));
+    return Math.max(0, folder.toFile().getUsableSpace() - LEFT_FREE_BYTES) + BYTES_BETWEEN_LOOKS;
   }
 
   /** The bytes that have been reserved or appended. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.hub.round.HubMemory;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.net.tls.FormerMembers;
@@ -31,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The hub's log, which holds only rounds, and its leader's computation. */
 final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
-  /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
-  private static final int ACCOUNTS_A_WORKER = 400_000;
-
   private final NodeConfig config;
   private final MarkBook marks;
   private final Juror juror;
@@ -112,10 +108,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
 
   @Override
   public Needs needs(RoundSpec spec, long accounts) {
-    return new Needs(
-        Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
-        Integer.MAX_VALUE,
-        ranks -> HubMemory.expectedBytes(accounts, ranks));
+    return HubNeeds.of(accounts);
   }
 
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */

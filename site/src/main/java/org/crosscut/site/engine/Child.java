@@ -143,6 +143,10 @@ final class Child implements Pipe.Listener {
     ranks.remove(run);
   }
 
+  boolean isAtWork() {
+    return !ranks.isEmpty() || !preparations.isEmpty();
+  }
+
   boolean isAlive() {
     return !death.isDone() && process.isAlive();
   }

@@ -20,6 +20,7 @@ import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.Disk;
+import org.crosscut.base.files.Spill;
 import org.crosscut.bsp.Wires;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
@@ -62,6 +63,7 @@ public final class Engine implements AutoCloseable {
   private volatile boolean replaced;
   private volatile boolean doubted;
   private volatile @Nullable String startFailure;
+  private volatile long idleDiskBytes = Long.MAX_VALUE;
   private boolean closed;
 
   /** {@code tooSmall} refuses a round whose message does not fit the node's own heap. */
@@ -123,6 +125,17 @@ public final class Engine implements AutoCloseable {
   /** The heap that ranks may fill. */
   public long roomBytes() {
     return Shortfall.roomBytes(launch.heapBytes);
+  }
+
+  /**
+   * The disk that a round's temporary files could take. Those of the present work will have gone by
+   * then, so meanwhile it is at least what it was before.
+   */
+  public long diskBytes() {
+    long free = Spill.roomBytes(launch.scratch);
+    Child at = child;
+    if (at == null || !at.isAtWork()) idleDiskBytes = free;
+    return Math.max(free, idleDiskBytes);
   }
 
   /**

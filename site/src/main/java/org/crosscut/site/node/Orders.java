@@ -77,6 +77,7 @@ record Orders(
    * @param sound the seats that a new leader could go on with
    * @param troubles of a worker, which serves no status; absent from release 0.5
    * @param badDisk whether that is why it is behind; likewise
+   * @param diskBytes what a round's temporary files could take; absent from release 0.6
    */
   record Answer(
       long process,
@@ -93,7 +94,8 @@ record Orders(
       List<Standing> seats,
       List<Seat> sound,
       @Nullable List<Troubles.Trouble> troubles,
-      @Nullable Boolean badDisk) {
+      @Nullable Boolean badDisk,
+      @Nullable Long diskBytes) {
     List<Legacy.Piece> pieces() {
       return seats.stream()
           .flatMap(standing ->

@@ -365,8 +365,10 @@ final class Roll {
       long roomBytes = mate.answer == null ? Long.MAX_VALUE : mate.answer.roomBytes();
       long slowness = mate.answer == null ? 0 : mate.answer.slowness();
       int cores = mate.answer == null ? 0 : mate.answer.cores();
+      Long told = mate.answer == null ? null : mate.answer.diskBytes();
+      long disk = told == null ? Long.MAX_VALUE : told;
       if (wanted.test(mate))
-        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness, cores));
+        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness, cores, disk));
     }
     return found;
   }

@@ -117,9 +117,15 @@ final class Staffing implements Supervisor.Site {
   }
 
   private Optional<Needs> worthTrying() {
-    List<Candidate> all = roll.hopedFor();
-    return appetite()
-        .worthTrying(estimate, some -> node.lineup().team(all, some, keptRanks()).isPresent());
+    return worthTrying(estimate);
+  }
+
+  private Optional<Needs> worthTrying(Needs wanted) {
+    return appetite().worthTrying(wanted, some -> hopedFor(some).isPresent());
+  }
+
+  private Optional<List<String>> hopedFor(Needs some) {
+    return node.lineup().team(roll.hopedFor(), some, keptRanks());
   }
 
   private int keptRanks() {
@@ -134,8 +140,12 @@ final class Staffing implements Supervisor.Site {
   private String shortfall() {
     Needs advised = appetite().advised(estimate);
     String site = node.config().site();
-    return Shortfall.explain(site, node.lineup(), roll.hopedFor(), advised, roll.down())
-        + appetite().evidence();
+    return worthTrying(estimate.with(Needs.DiskNeed.NONE))
+        .flatMap(this::hopedFor)
+        .map(team -> Shortfall.ofDisks(site, team, roll.hopedFor(), estimate))
+        .orElseGet(() ->
+            Shortfall.explain(site, node.lineup(), roll.hopedFor(), advised, roll.down())
+                + appetite().evidence());
   }
 
   private Appetite appetite() {

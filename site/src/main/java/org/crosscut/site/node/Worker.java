@@ -103,7 +103,8 @@ public final class Worker {
             .map(Map.Entry::getKey)
             .toList(),
         voter ? null : node.troubles().current(),
-        own.filter(Duties::hasBadDisk).isPresent());
+        own.filter(Duties::hasBadDisk).isPresent(),
+        node.engine().diskBytes());
   }
 
   /** To any leader this looks like a restart, so that none counts on what it has said before. */

@@ -12,6 +12,9 @@ public final class Appetite {
   /** A round that is estimated at over eight times any team's room is not worth its traffic. */
   private static final double LEAST_SHARE = 1 / 8.0;
 
+  /** A round's files have never been less than this share of their estimate. */
+  private static final double LEAST_DISK_SHARE = 0.6;
+
   private static final double STEP = 0.9;
 
   /** Times the room of a rank that did not expect to outgrow it, and had not reached its peak. */
@@ -62,10 +65,12 @@ public final class Appetite {
 
   private Needs share(Needs estimate, double share) {
     double factor = Math.max(share * advised, least);
+    double ofDisk = Math.max(share, LEAST_DISK_SHARE);
     return new Needs(
         estimate.usefulRanks(),
         estimate.mostRanks(),
         ranks -> Math.round(factor * estimate.heapBytes(ranks)),
-        estimate.hasSpeaker());
+        estimate.hasSpeaker(),
+        (ranks, room) -> (long) (ofDisk * estimate.disk().bytes(ranks, (long) (room / ofDisk))));
   }
 }

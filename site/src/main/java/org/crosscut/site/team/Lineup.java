@@ -12,7 +12,7 @@ import org.crosscut.site.NodeConfig.Member;
 
 /**
  * Which of a site's nodes compute, as {@code self} arranges it when it leads. No node is given a
- * rank that its heap cannot hold.
+ * rank that its heap or its disk cannot hold.
  *
  * <p>Where there are enough workers, only they compute, and a few are kept as spares. Otherwise
  * voters do too, but of those on one machine only one. With all the cores it is faster than they
@@ -48,9 +48,21 @@ public record Lineup(
    * @param roomBytes the heap that it can give a rank
    * @param prepared whether it has been chosen before, and so has its code compiled
    * @param slowness its {@link Slowness}
+   * @param diskBytes what a round's temporary files could take there
    */
   public record Candidate(
-      Member member, long roomBytes, boolean prepared, long slowness, int cores) {}
+      Member member, long roomBytes, boolean prepared, long slowness, int cores, long diskBytes) {
+    /** One with any disk. */
+    public Candidate(Member member, long roomBytes, boolean prepared, long slowness, int cores) {
+      this(member, roomBytes, prepared, slowness, cores, Long.MAX_VALUE);
+    }
+
+    /** Whether it has room for so many of a team's ranks. */
+    boolean holds(int count, Needs needs, int ranks) {
+      return roomBytes / count >= needs.heapBytes(ranks)
+          && diskBytes / count >= needs.disk().bytes(ranks, roomBytes / count);
+    }
+  }
 
   /** The size of a team when all nodes are up and have room. */
   public int ranks(int useful) {
@@ -128,11 +140,10 @@ public record Lineup(
   private Optional<List<String>> sameSize(int ranks, Collection<Candidate> available, Needs needs) {
     if (ranks == 0) return Optional.empty();
     List<Candidate> nodes = order(ranks, available, needs);
-    long heapBytes = needs.heapBytes(ranks);
     Stream<Candidate> inTurns =
         IntStream.rangeClosed(1, ranks)
             .boxed()
-            .flatMap(turn -> nodes.stream().filter(node -> node.roomBytes / turn >= heapBytes));
+            .flatMap(turn -> nodes.stream().filter(node -> node.holds(turn, needs, ranks)));
     return Optional.of(names(inTurns.limit(ranks))).filter(team -> team.size() == ranks);
   }
 
@@ -230,7 +241,6 @@ public record Lineup(
   }
 
   private static List<Candidate> withRoom(Collection<Candidate> available, Needs needs, int ranks) {
-    long heapBytes = needs.heapBytes(ranks);
-    return available.stream().filter(node -> node.roomBytes >= heapBytes).toList();
+    return available.stream().filter(node -> node.holds(1, needs, ranks)).toList();
   }
 }

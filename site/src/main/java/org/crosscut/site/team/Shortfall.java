@@ -1,6 +1,8 @@
 package org.crosscut.site.team;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -21,17 +23,23 @@ public final class Shortfall {
   private static final int MOST_NAMED = 5;
 
   private static final String PREFIX = "not enough memory: ";
+  private static final String DISK_PREFIX = "not enough disk: ";
 
   private Shortfall() {}
 
   /** Whether a refusal's reason is one of those made here. */
   public static boolean isCauseOf(String reason) {
-    return reason.startsWith(PREFIX);
+    return reason.startsWith(PREFIX) || reason.startsWith(DISK_PREFIX);
   }
 
   /** What an engine with this limit on its heap can give to ranks. */
   public static long roomBytes(long heapBytes) {
     return Math.max(0, (long) ((heapBytes - OWN_BYTES) * RANKS_SHARE));
+  }
+
+  /** The inverse of {@link #roomBytes}. */
+  public static long heapBytes(long roomBytes) {
+    return (long) (roomBytes / RANKS_SHARE) + OWN_BYTES;
   }
 
   /**
@@ -81,6 +89,23 @@ public final class Shortfall {
     return reason.toString();
   }
 
+  /** The reason if this team would do, but for its disks. */
+  public static String ofDisks(
+      String site, List<String> team, Collection<Candidate> available, Needs needs) {
+    List<String> lacks = new ArrayList<>();
+    for (Candidate node : available) {
+      int count = Collections.frequency(team, node.member().name());
+      long bytes =
+          count == 0 ? 0 : count * needs.disk().bytes(team.size(), node.roomBytes() / count);
+      if (bytes > node.diskBytes()) {
+        lacks.add("%s more at %s".formatted(size(bytes - node.diskBytes()), node.member().name()));
+      }
+    }
+    return DISK_PREFIX
+        + "%s has no room for the round's temporary files, by an estimate. Free %s"
+            .formatted(site, String.join(", ", lacks));
+  }
+
   /** The reason if a voter's own part of a round has outgrown so much heap. */
   public static String ofVoters(String site, String voter, long outgrownBytes, String cause) {
     return PREFIX
@@ -89,7 +114,7 @@ public final class Shortfall {
   }
 
   private static String heapFor(long roomBytes) {
-    return size(roomBytes / RANKS_SHARE + OWN_BYTES);
+    return size((double) heapBytes(roomBytes));
   }
 
   /** Rounded up, and written as a value of {@code -Xmx} would be read. */

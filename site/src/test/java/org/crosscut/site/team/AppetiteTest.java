@@ -48,6 +48,16 @@ class AppetiteTest {
     assertTrue(appetite.worthTrying(whole, needs -> needs.heapBytes(8) <= 2000).isEmpty());
   }
 
+  @Test
+  void aRoundIsTriedOnLessDiskThanItsEstimateButNotOnFarLess() {
+    Needs files = ESTIMATE.with((_, roomBytes) -> 3000 - Math.max(0, roomBytes - 1000));
+    assertTrue(appetite.worthTrying(files, needs -> needs.disk().bytes(1, 0) <= 2000).isPresent());
+    assertTrue(appetite.worthTrying(files, needs -> needs.disk().bytes(1, 0) <= 1000).isEmpty());
+    // Spare memory holds the rest.
+    assertTrue(
+        appetite.worthTrying(files, needs -> needs.disk().bytes(1, 2000) <= 1000).isPresent());
+  }
+
   private boolean tries(int ranks, long roomBytes) {
     return appetite.worthTrying(ESTIMATE, needs -> needs.heapBytes(ranks) <= roomBytes).isPresent();
   }

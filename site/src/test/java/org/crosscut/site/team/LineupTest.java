@@ -57,6 +57,30 @@ class LineupTest {
         List.of("d", "w0"), team(lineup, List.of(sized(D, 4), sized(all.getLast(), 4)), 9));
   }
 
+  @Test
+  void aRoundGoesWhereItsFilesFitAndTheAdviceMakesRoom() {
+    Lineup lineup = new Lineup(List.of(A, D, E), A, true);
+    Needs needs = new Needs(1, 3, _ -> 1, true, (ranks, _) -> (900L << 20) / Math.max(1, ranks - 1));
+    assertEquals(Optional.of(List.of("e")), lineup.team(disks(0, 0, 900), needs, 0));
+    assertEquals(Optional.of(List.of("a")), lineup.team(disks(900, 0, 0), needs, 0));
+    assertEquals(Optional.of(List.of("a", "d", "e")), lineup.team(disks(450, 450, 450), needs, 0));
+
+    List<Candidate> full = disks(100, 200, 300);
+    assertEquals(Optional.empty(), lineup.team(full, needs, 0));
+    assertEquals(
+        "not enough disk: bank2 has no room for the round's temporary files, by an estimate."
+            + " Free 700 MiB more at d",
+        Shortfall.ofDisks("bank2", List.of("d"), full, needs));
+    assertEquals(Optional.of(List.of("d")), lineup.team(disks(100, 900, 300), needs, 0));
+  }
+
+  private static List<Candidate> disks(long... mebibytes) {
+    List<Member> voters = List.of(A, D, E);
+    return IntStream.range(0, voters.size())
+        .mapToObj(n -> new Candidate(voters.get(n), ROOM, true, 0, 1, mebibytes[n] << 20))
+        .toList();
+  }
+
   private static Candidate sized(Member node, int cores) {
     return new Candidate(node, ROOM, true, 0, cores);
   }

@@ -1,0 +1,43 @@
+package org.crosscut.bank.node;
+
+import org.crosscut.bank.round.build.Layout;
+import org.crosscut.bank.round.build.ShareMemory;
+import org.crosscut.base.Levels;
+import org.crosscut.site.team.Needs;
+
+/**
+ * What a round asks of a bank, both when it is admitted and when the site is planned.
+ * journal/the-month.md has the measurements of disk.
+ */
+public final class BankNeeds {
+  /** For each pair of a prepared district. */
+  public static final long STANDING_BYTES = 12;
+
+  /** For each pair in a round's temporary files. */
+  static final long ROUND_BYTES = 11;
+
+  /** The same for each id. */
+  private static final long ROUND_BYTES_AN_ID = 0;
+
+  private BankNeeds() {}
+
+  /**
+   * @param ids the size of the bank's dictionary
+   * @param pairs that it owns
+   * @param searches whether it looks for flows
+   */
+  public static Needs of(long ids, long pairs, boolean searches, int level) {
+    ShareMemory memory = ShareMemory.guess(ids, pairs);
+    long bytes = Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
+    // The files stay in memory as far as the heap leaves any.
+    Needs.DiskNeed disk =
+        (ranks, roomBytes) ->
+            ROUND_BYTES * pairs / Math.max(1, ranks - 1)
+                + ROUND_BYTES_AN_ID * ids
+                - Math.max(0, roomBytes - bytes);
+    // The ranks of release 0.6 would all run one program.
+    if (level < Levels.FOURTH) return new Needs(1, 1, _ -> bytes, false, disk);
+    int useful = pairs >= Layout.dividedPairs() ? BankRole.SEATS : 1;
+    return new Needs(useful, BankRole.SEATS, _ -> bytes, true, disk);
+  }
+}
