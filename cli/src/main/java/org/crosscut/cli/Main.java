@@ -68,6 +68,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       MoveVoterCommand.class,
       AddWorkersCommand.class,
       RetireCommand.class,
+      PlanCommand.class,
       HostsCommand.class,
       TrustCommand.class,
       NodeCommand.class,

@@ -45,6 +45,7 @@ class FeedTest {
         succeed("feed", dir, "--accounts=10000", "--night=3", "--day=2027-03-04", "--days=3");
       }
       refuse("needs --day", "feed", dir, "--accounts", 10_000, "--days", 3);
+      refuse("--month needs --day", "feed", dir, "--accounts", 10_000, "--month");
       refuse("another graph", "feed", dir, "--accounts", 20_000);
       succeed("round", dir, "--k", 10);
 
