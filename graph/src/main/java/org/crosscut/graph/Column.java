@@ -20,6 +20,9 @@ import org.crosscut.base.codec.ByteWriter;
  * bytes = low:Lanes [high:Lanes isOutside:u64* outsideBefore:u32*]       the last for each 512
  * </pre>
  *
+ * <p>A <em>plain</em> column takes whole bytes for each number, and has hardly any outside. It is
+ * read about as fast as an array is copied.
+ *
  * <p>The bytes may lie on the heap or in a mapped file.
  */
 public record Column(int count, Field low, int outside, Field high, MemorySegment bytes) {
@@ -30,6 +33,7 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
   /** A part of each number: the base, plus so many bits shifted up. */
   public record Field(int base, int shift, int width) {
     private static final Field NONE = new Field(0, 0, 0);
+    private static final Field INT = new Field(0, 0, Integer.SIZE);
 
     /** The narrowest that holds all of some values. */
     private static Field around(int[] values, int from, int to) {
@@ -47,14 +51,38 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
       return any == 0 ? NONE : new Field(least, zeros, width);
     }
 
-    /** The window in this field that saves most on a sample of the values, or else this field. */
-    private Field window(int[] values, int from, int to) {
-      long[] sample = new long[Math.min(SAMPLED, to - from)];
+    private Field inWholeBytes() {
+      if (width > Character.SIZE) return INT;
+      return new Field(base, shift, Math.ceilDiv(width, Byte.SIZE) * Byte.SIZE);
+    }
+
+    /** A window of one byte, if that holds nearly all of a sample, or else whole bytes for all. */
+    private Field plain(int[] values, int from, int to) {
+      if (width <= Byte.SIZE) return inWholeBytes();
+      long[] sample = sample(values, from, to, SAMPLED / 4);
+      int held = sample.length - sample.length / 8;
+      for (int first = 0; first + held <= sample.length; first++) {
+        long slack = (1 << Byte.SIZE) - 1 - (sample[first + held - 1] - sample[first]);
+        if (slack >= 0) {
+          return new Field(base + ((int) (sample[first] - slack / 2) << shift), shift, Byte.SIZE);
+        }
+      }
+      return inWholeBytes();
+    }
+
+    private long[] sample(int[] values, int from, int to, int most) {
+      long[] sample = new long[Math.min(most, to - from)];
       for (int i = 0; i < sample.length; i++) {
         int place = from + (int) Math.unsignedMultiplyHigh(Hashing.mix(0, i), to - from);
         sample[i] = Integer.toUnsignedLong((values[place] - base) >>> shift);
       }
       Arrays.sort(sample);
+      return sample;
+    }
+
+    /** The window in this field that saves most on a sample of the values, or else this field. */
+    private Field window(int[] values, int from, int to) {
+      long[] sample = sample(values, from, to, SAMPLED);
       Field best = this;
       // It must save two bits a number: one for the flag, and one for the time that patches take.
       for (int bits = width - 1, saved = 2 * sample.length; bits >= 0; bits--) {
@@ -72,6 +100,10 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
       return best;
     }
 
+    boolean isInt() {
+      return width == Integer.SIZE && base == 0;
+    }
+
     int mask() {
       return (int) ((1L << width) - 1);
     }
@@ -83,6 +115,14 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     private static Field read(ByteReader in) {
       return new Field(in.readInt(), in.readByte(), in.readByte());
     }
+  }
+
+  /** A plain column of four bytes for each, whose size depends on their number alone. */
+  public static Column ofInts(int[] values, int from, int to) {
+    MemorySegment bytes =
+        MemorySegment.ofArray(new byte[Math.toIntExact(Lanes.bytes(to - from, Integer.SIZE))]);
+    Lanes.copy(MemorySegment.ofArray(values), (long) from * Integer.BYTES, bytes, 0, to - from);
+    return new Column(to - from, Field.INT, 0, Field.NONE, bytes);
   }
 
   /** Appends it to a message. */
@@ -133,8 +173,17 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     /** A column on the heap. */
     public Column write(int[] values, int from, int to) {
       Field all = Field.around(values, from, to);
-      Field low = all.window(values, from, to);
-      int outside = low.width == all.width ? 0 : listOutside(values, from, to, low);
+      return write(values, from, to, all, all.window(values, from, to));
+    }
+
+    /** A plain one. */
+    public Column writePlain(int[] values, int from, int to) {
+      Field all = Field.around(values, from, to);
+      return write(values, from, to, all, all.plain(values, from, to));
+    }
+
+    private Column write(int[] values, int from, int to, Field all, Field low) {
+      int outside = low.width >= all.width ? 0 : listOutside(values, from, to, low);
       Field high = Field.around(highs, 0, outside);
       Column column = new Column(to - from, low, outside, high, MemorySegment.NULL);
       MemorySegment bytes =

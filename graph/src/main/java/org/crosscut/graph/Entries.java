@@ -2,14 +2,22 @@ package org.crosscut.graph;
 
 /** Where a graph's entries are kept. */
 sealed interface Entries {
-  /** Where each row begins, and then where the last one ends, modulo 2^32. */
+  /** Zero, and then where each row ends. */
   int[] start();
+
+  /** Zero if each end is counted from the start of its row's page, and else -1. */
+  int pageStartMask();
 
   long count();
 
   /** Plain arrays, which may be longer than the entries. */
   @SuppressWarnings("ArrayRecordComponent")
   record InArrays(int[] start, int[] target, float[] weight) implements Entries {
+    @Override
+    public int pageStartMask() {
+      return -1;
+    }
+
     @Override
     public long count() {
       return start[start.length - 1];
@@ -23,5 +31,10 @@ sealed interface Entries {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record InColumns(int[] start, long count, Shelf target, Shelf weight, boolean[] isCoded)
-      implements Entries {}
+      implements Entries {
+    @Override
+    public int pageStartMask() {
+      return 0;
+    }
+  }
 }

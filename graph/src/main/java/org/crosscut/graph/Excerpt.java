@@ -30,6 +30,7 @@ final class Excerpt {
             pool.use(page -> {
               page.read(marks, from, to, weigher);
               int size = page.dropZeros(start);
+              for (int v = from + 1; v < to; v++) start[v + 1] += start[v];
               Rows rows = page.rows;
               int index = from / Graph.PAGE_ROWS;
               targets.put(index, rows.coder().write(rows.target(), 0, size));
@@ -37,9 +38,8 @@ final class Excerpt {
               weights.put(index, rows.coder().write(rows.codes(), 0, size));
             }));
     long entries = 0;
-    for (int v = 1; v < start.length; v++) {
-      entries += start[v];
-      start[v] = (int) entries;
+    for (int page = 1; page <= pages; page++) {
+      entries += start[(int) Math.min((long) page * Graph.PAGE_ROWS, graph.owned())];
     }
     return new Entries.InColumns(start, entries, targets.seal(), weights.seal(), isCoded);
   }

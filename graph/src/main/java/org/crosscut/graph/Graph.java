@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices.
  * The rest are the <em>halo</em>: their neighbours that other ranks own. Both are in global order,
  * but for a few last ones that a {@link GraphPatch} has brought. Each owned vertex has a row with
- * all its edges, sorted by the neighbour's global id, without loops or repeats. An edge stands in
- * both its ends' rows with the same weight.
+ * all its edges, without loops or repeats. An edge stands in both its ends' rows with the same
+ * weight. Rows are sorted by the neighbour's global id, unless a {@link GraphWriter} took them.
  *
- * <p>A large graph is <em>packed</em>, at under four bytes an entry and off the heap, and is read
+ * <p>A large graph is <em>packed</em>, at about five bytes an entry and off the heap, and is read
  * through {@link Rows}. A small one may be in arrays, which can also be read directly and must not
  * be changed. Those by entry may be longer than {@link #entries}.
  */
@@ -39,6 +39,7 @@ public final class Graph {
   private final Partition partition;
   private final int first;
   private final int[] start;
+  private final int pageStartMask;
   private Entries entries;
 
   /** Unless it is null, the entries are another graph's. */
@@ -77,6 +78,7 @@ public final class Graph {
     this.partition = partition;
     this.first = partition.first(team.rank());
     this.start = entries.start();
+    this.pageStartMask = entries.pageStartMask();
     this.entries = entries;
     this.halo = halo;
   }
@@ -109,14 +111,16 @@ public final class Graph {
   /** The same graph, packed. */
   public Graph packed() {
     Shelf targets = new Shelf(pages(), entryCount());
+    int[] ends = new int[start.length];
     forPages((rows, from, to) -> {
       rows.read(from, to);
-      targets.put(from / PAGE_ROWS, rows.coder().write(rows.target(), 0, rows.size()));
+      targets.put(from / PAGE_ROWS, rows.coder().writePlain(rows.target(), 0, rows.size()));
+      System.arraycopy(rows.start(), 1, ends, from + 1, to - from);
     });
-    return packed(targets.seal(), (_, _, _) -> {});
+    return packed(ends, targets.seal(), (_, _, _) -> {});
   }
 
-  private Graph packed(Shelf targets, Pass weigh) {
+  private Graph packed(int[] ends, Shelf targets, Pass weigh) {
     Shelf weights = new Shelf(pages(), entryCount());
     boolean[] isCoded = new boolean[pages()];
     forPages((rows, from, to) -> {
@@ -127,7 +131,7 @@ public final class Graph {
       isCoded[from / PAGE_ROWS] = EntryCode.encode(weight, rows.size(), code);
       weights.put(from / PAGE_ROWS, rows.coder().write(code, 0, rows.size()));
     });
-    return with(new Entries.InColumns(start, entryCount(), targets, weights.seal(), isCoded));
+    return with(new Entries.InColumns(ends, entryCount(), targets, weights.seal(), isCoded));
   }
 
   /** The same graph, in arrays. */
@@ -140,10 +144,11 @@ public final class Graph {
     }
     Rows all = rows();
     all.read(0, owned());
-    return with(new Entries.InArrays(start, all.target(), all.weight()));
+    return with(
+        new Entries.InArrays(Arrays.copyOf(all.start(), start.length), all.target(), all.weight()));
   }
 
-  private Graph with(Entries others) {
+  Graph with(Entries others) {
     return new Graph(team, partition, others, halo);
   }
 
@@ -187,7 +192,7 @@ public final class Graph {
 
   /** The number of an owned vertex's neighbours. */
   public int length(int v) {
-    return start[v + 1] - start[v];
+    return start[v + 1] - (start[v] & (pageStartMask | -(v & (PAGE_ROWS - 1)) >> 31));
   }
 
   /** A bit for each owned vertex that has from {@code fewest} to {@code most} neighbours. */
@@ -197,9 +202,8 @@ public final class Graph {
         owned(),
         16 * PAGE_ROWS,
         (from, to) -> {
-          int[] begin = start;
           for (int v = from; v < to; v++) {
-            if (Integer.compareUnsigned(begin[v + 1] - begin[v] - fewest, most - fewest) <= 0) {
+            if (Integer.compareUnsigned(length(v) - fewest, most - fewest) <= 0) {
               marks[v >>> 6] |= 1L << v;
             }
           }
@@ -418,7 +422,7 @@ public final class Graph {
    */
   public Graph reweighted(Pass weigh) {
     if (entries instanceof Entries.InColumns columns) {
-      return packed(columns.target(), weigh);
+      return packed(start, columns.target(), weigh);
     }
     float[] weight = new float[entries()];
     forPages((rows, from, to) -> {

@@ -1,9 +1,13 @@
 package org.crosscut.graph;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.base.codec.FormatException;
@@ -32,6 +36,7 @@ public final class GraphPatch {
   /** One thread's copy of a page, which grows in place. */
   private static final class Page {
     final Column.Coder coder = new Column.Coder();
+    int size;
     int[] target = new int[0];
     int[] code = new int[0];
   }
@@ -74,69 +79,70 @@ public final class GraphPatch {
     long entries = (long) neighbours.size() * Graph.PAGE_ROWS;
     Shelf targets = new Shelf(old.target(), entries);
     Shelf weights = new Shelf(old.weight(), entries);
-    GraphWriter writer = new GraphWriter(graph.team(), graph.partition(), halo, targets, weights);
     Pool<Page> scratch = new Pool<>(Page::new);
+    int[] changed = IntStream.range(0, changes.length).filter(i -> !changes[i].isEmpty()).toArray();
+    LongAdder count = new LongAdder();
+    count.add(old.count());
     Parallel.forEach(
-        changes.length,
-        index ->
+        changed.length,
+        i ->
             scratch.use(page -> {
-              int from = index * Graph.PAGE_ROWS;
-              int to = from + Math.min(Graph.PAGE_ROWS, graph.owned() - from);
-              int[] start = Arrays.copyOfRange(old.start(), from, to + 1);
-              if (!changes[index].isEmpty()) {
-                int size = change(index, halo, start, page);
-                targets.put(index, page.coder.write(page.target, 0, size));
-                weights.put(index, page.coder.write(page.code, 0, size));
-              }
-              writer.count(from, to, start, 0);
+              count.add(change(changed[i], halo, page));
+              targets.put(changed[i], page.coder.writePlain(page.target, 0, page.size));
+              weights.put(changed[i], page.coder.writePlain(page.code, 0, page.size));
             }));
-    return writer.finish();
+    return graph.with(
+        new Entries.InColumns(
+            old.start(), count.sum(), targets.seal(), weights.seal(), old.isCoded()));
   }
 
-  /** Makes a page's changes, from its end backwards, and returns its new size. */
-  private int change(int index, Halo halo, int[] start, Page page) {
+  /** Makes a page's changes, and returns how many entries it gains. New ones end their rows. */
+  private int change(int index, Halo halo, Page page) {
     long[] keys = changes[index].toLongArray();
     Arrays.sort(keys);
+    int first = index * Graph.PAGE_ROWS;
+    int rows = Math.min(Graph.PAGE_ROWS, graph.owned() - first);
+    int[] ends = old.start();
+    int room = ends[first + rows] + keys.length;
+    page.target = IntArrays.grow(page.target, room, 0);
+    page.code = IntArrays.grow(page.code, room, 0);
+    // The old entries stand at the end, and move down as new ones come between them.
+    old.target().read(index, page.coder, 0, ends[first + rows], page.target, keys.length);
+    old.weight().read(index, page.coder, 0, ends[first + rows], page.code, keys.length);
+    int gained = 0;
+    for (int row = 0, begin = 0, next = 0; row < rows; row++) {
+      int end = ends[first + row + 1];
+      System.arraycopy(page.target, begin + keys.length, page.target, begin + gained, end - begin);
+      System.arraycopy(page.code, begin + keys.length, page.code, begin + gained, end - begin);
+      int from = next;
+      while (next < keys.length && keys[next] >>> ROW_SHIFT == row) requireOnce(keys, next++);
+      page.size = end + gained;
+      if (from < next) changeRow(Arrays.copyOfRange(keys, from, next), begin + gained, halo, page);
+      gained = page.size - end;
+      ends[first + row + 1] = page.size;
+      begin = end;
+    }
+    return gained;
+  }
+
+  /** Of the page's last row so far, which begins at this entry. */
+  private static void changeRow(long[] keys, int begin, Halo halo, Page page) {
     int[] slot = new int[keys.length];
     Arrays.setAll(slot, i -> halo.slotOf((int) (keys[i] >>> EntryCode.BITS) & Integer.MAX_VALUE));
-    int base = start[0];
-    int unmoved = start[start.length - 1] - base;
-    int end = unmoved + keys.length;
-    page.target = IntArrays.grow(page.target, end, 0);
-    old.target().read(index, page.coder, 0, unmoved, page.target, 0);
-    page.code = IntArrays.grow(page.code, end, 0);
-    old.weight().read(index, page.coder, 0, unmoved, page.code, 0);
-    int[] target = page.target;
-    int[] code = page.code;
-    int[] added = new int[start.length];
-    int free = end;
-    for (int i = keys.length - 1; i >= 0; i--) {
-      int row = (int) (keys[i] >>> ROW_SHIFT);
-      int itsCode = (int) keys[i] & CODE_MASK;
-      requireOnce(keys, i);
-      if (i + 1 < keys.length && (keys[i] ^ keys[i + 1]) >>> EntryCode.BITS == 0) {
-        code[free] = EntryCode.replaced(code[free], itsCode);
-        continue;
+    Int2IntMap place = new Int2IntOpenHashMap();
+    Arrays.stream(slot).forEach(neighbour -> place.put(neighbour, -1));
+    for (int e = begin; e < page.size; e++) place.replace(page.target[e], e);
+    for (int i = 0; i < keys.length; i++) {
+      int code = (int) keys[i] & CODE_MASK;
+      int at = place.get(slot[i]);
+      if (at < 0) {
+        place.put(slot[i], page.size);
+        page.target[page.size] = slot[i];
+        page.code[page.size++] = code;
+      } else {
+        page.code[at] = EntryCode.replaced(page.code[at], code);
       }
-      int first = start[row] - base;
-      int after = Math.min(unmoved, start[row + 1] - base);
-      while (after > first && halo.precedes(slot[i], target[after - 1])) after--;
-      free -= unmoved - after;
-      System.arraycopy(target, after, target, free, unmoved - after);
-      System.arraycopy(code, after, code, free, unmoved - after);
-      boolean isNew = after == first || target[after - 1] != slot[i];
-      unmoved = isNew ? after : after - 1;
-      code[--free] = isNew ? itsCode : EntryCode.replaced(code[unmoved], itsCode);
-      target[free] = slot[i];
-      added[row + 1] += isNew ? 1 : 0;
     }
-    System.arraycopy(target, free, target, unmoved, end - free);
-    System.arraycopy(code, free, code, unmoved, end - free);
-    for (int row = 1, before = 0; row < start.length; row++) {
-      before += added[row];
-      start[row] += before;
-    }
-    return unmoved + end - free;
   }
 
   /** An entry has at most one change from each of its two banks. */

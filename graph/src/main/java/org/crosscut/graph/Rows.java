@@ -23,7 +23,6 @@ public final class Rows {
   private final Graph.@Nullable Weigher weigher;
   private final int[] graphStart;
 
-  /** Zero while the graph is being written, when a row's end is counted from its page's start. */
   private final int pageStartMask;
 
   private Column.@Nullable Coder coder;
@@ -48,11 +47,7 @@ public final class Rows {
   private boolean hasWeights;
 
   Rows(Entries entries, Graph.@Nullable Weigher weigher) {
-    this(entries, weigher, true);
-  }
-
-  Rows(Entries entries, Graph.@Nullable Weigher weigher, boolean isFinished) {
-    this.pageStartMask = isFinished ? -1 : 0;
+    this.pageStartMask = entries.pageStartMask();
     this.weigher = weigher;
     this.entries = entries;
     this.graphStart = entries.start();

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -112,14 +111,16 @@ final class NearParts {
   /** Reads a page's part, unless it can have no edge at this vertex or a later one. */
   boolean read(int number, int vertex, SplitReader reader) {
     if (reach[number] <= vertex) return false;
-    Page page = page(number);
-    byte[] body = number < firstOwn ? borrowed.get(number) : uploaded.near(number - firstOwn);
-    reader.readNear(Objects.requireNonNull(body), layout.header(page.bank()).page(page.index()));
-    if (page.firstOfBank() + reader.reach() != reach[number]) {
-      throw new FormatException(
-          "the parts of page %d of bank %d disagree on its blocks"
-              .formatted(page.index(), page.bank()));
+    if (number >= firstOwn) {
+      uploaded.readNear(number - firstOwn, reader);
+      return true;
     }
+    // Its own rank checks it further.
+    Page page = page(number);
+    reader.readNear(
+        Objects.requireNonNull(borrowed.get(number)),
+        layout.header(page.bank()).page(page.index()));
+    if (page.firstOfBank() + reader.reach() != reach[number]) throw Uploaded.disagreement(page);
     return true;
   }
 }

@@ -1,15 +1,12 @@
 package org.crosscut.hub.round;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Counts;
@@ -19,7 +16,6 @@ import org.crosscut.base.Pool;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
@@ -27,103 +23,90 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.Column;
 import org.crosscut.graph.Distinct;
 import org.crosscut.graph.EntryCode;
-import org.crosscut.graph.Graph;
+import org.crosscut.graph.Slabs;
+import org.crosscut.hub.round.Listed.Edges;
+import org.crosscut.protocol.wire.EdgePage;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Each {@link Uploaded} edge as its other end sees it, on that end's rank. Only these cross between
- * ranks, at about five bytes each, and they are kept as they came. They cross in {@link Waves},
- * while the uploads arrive.
+ * Each far {@link Uploaded} edge as its other end sees it, on that end's rank. Only these cross
+ * between ranks, at five bytes each. They cross in {@link Waves}, while the uploads arrive.
  *
- * <p>A rank's rows are cut into <em>buckets</em>, which are sorted in cache. A <em>batch</em> has
- * the edges that a range of rows has listed, by bucket and then by that row, their <em>source</em>.
+ * <p>A rank's rows are cut into <em>buckets</em>. A <em>batch</em> has the edges into one rank that
+ * a part of a page has {@link Listed}, by bucket and then by the listing row, their
+ * <em>source</em>.
  *
- * <p>Pairs that come early cross with codes of zero. A second series of waves brings their codes,
- * in the same order, and the batches of the pairs that were added since.
+ * <p>Pairs that come early cross without codes. A second series of waves brings those, in the same
+ * order, and the batches of the pairs that were added since.
  *
  * <pre>
- * Codes   = (firstSource:varint codes:Column)*
  * Message = Batch*
- * Batch   = firstSource:varint starts:Narrow sourceGaps:Column ends:Column
- * end     = entryCode:12 rowInBucket:bucketBits
+ * Batch   = name:varint has:u8 [starts:Narrow ends:Column] [codes:Column]
+ * name    = firstSource:31 isAdded:1
+ * end     = rowInBucket:17 sourceInPage:15
  * </pre>
  */
 final class Reversed {
-  private static final int MOST_BUCKET_BITS = 16;
-
-  /** Buckets grow once there would be more, so that a batch has enough for each. */
-  private static final int USUAL_BUCKETS = 1 << 10;
-
-  private static final int BUCKETS_A_BATCH = 4;
+  private static final int BUCKET_BITS = Integer.SIZE - EdgePage.ROW_BITS;
+  private static final int IN_BUCKET = (1 << BUCKET_BITS) - 1;
+  private static final int IN_PAGE = EdgePage.ROWS - 1;
   private static final int IDS_A_TASK = 1 << 21;
+  private static final int HAS_PAIRS = 1;
+  private static final int HAS_CODES = 2;
 
   /** In a wave: enough for a voter's threads. */
-  private static final int BATCHES_OF_A_STREAM = 8;
+  private static final int PAGES_OF_A_STREAM = 32;
 
+  /** So many edges are unpacked before they are dealt. */
+  private static final int AT_ONCE = 1 << 11;
+
+  /** By bucket, its first edge; and the edges' ends. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Batch(int firstSource, int[] starts, Column gaps, Column ends) {
-    int size() {
-      return starts[starts.length - 1];
+  private record Pairs(int[] starts, Column ends) {}
+
+  /** On its way, it may lack either part. */
+  private record Batch(long name, @Nullable Pairs pairs, @Nullable Column codes) {
+    int firstSource() {
+      return (int) (name >>> 1);
     }
 
-    byte[] encode() {
-      ByteWriter out = new ByteWriter().writeVarInt(firstSource).writeBytes(Narrow.of(starts));
-      return size() == 0 ? new byte[0] : ends.writeTo(gaps.writeTo(out)).toArray();
+    int[] starts() {
+      return Objects.requireNonNull(pairs).starts;
+    }
+
+    Column ends() {
+      return Objects.requireNonNull(pairs).ends;
+    }
+
+    boolean isEmpty() {
+      return (codes == null ? ends() : codes).count() == 0;
+    }
+
+    void writeTo(ByteWriter out) {
+      out.writeVarLong(name);
+      out.writeByte((pairs == null ? 0 : HAS_PAIRS) | (codes == null ? 0 : HAS_CODES));
+      if (pairs != null) pairs.ends.writeTo(out.writeBytes(Narrow.of(pairs.starts)));
+      if (codes != null) codes.writeTo(out);
     }
 
     static Batch read(ByteReader in) {
+      long name = in.readVarLong();
+      int has = in.readByte();
       return new Batch(
-          in.readVarInt(), Narrow.ints(in.readBytes()), Column.read(in), Column.read(in));
-    }
-
-    /** Turns the gaps of one bucket into sources. */
-    void addUp(int[] values, int from, int to) {
-      for (int i = from, source = firstSource; i < to; i++) {
-        source += values[i];
-        values[i] = source;
-      }
+          name,
+          (has & HAS_PAIRS) == 0 ? null : new Pairs(Narrow.ints(in.readBytes()), Column.read(in)),
+          (has & HAS_CODES) == 0 ? null : Column.read(in));
     }
   }
 
-  private record Codes(int firstSource, Column codes) {
-    byte[] encode() {
-      return codes.count() == 0
-          ? new byte[0]
-          : codes.writeTo(new ByteWriter().writeVarInt(firstSource)).toArray();
-    }
-
-    static Codes read(ByteReader in) {
-      return new Codes(in.readVarInt(), Column.read(in));
-    }
-  }
-
-  /**
-   * One range's batch for each rank.
-   *
-   * @param starts by bucket of any rank, in {@code rows}
-   * @param rows each edge's in its bucket
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Dealt(List<Batch> byRank, int[] starts, char[] rows) {}
-
-  /** One thread's copy of some reversed edges. */
-  static final class Edges {
-    final Listed.Edges listed = new Listed.Edges();
-    int size;
-    int[] source = new int[0];
-    int[] end = new int[0];
-    private int[] ofBatch = new int[0];
-
-    private void makeRoom(int edges) {
-      size = edges;
-      source = IntArrays.grow(source, edges, 0);
-      end = IntArrays.grow(end, edges, 0);
-    }
-  }
+  /** What is to be sent of a part. */
+  private record Due(Listed listed, boolean isAdded, boolean pairs, boolean codes) {}
 
   private final Team team;
   private final Tiling tiling;
+  private final Partition ids;
   private final Owners owners;
-  private final int bucketBits;
+  private final Slabs slabs;
 
   /** By rank. */
   private final Partition buckets;
@@ -134,125 +117,193 @@ final class Reversed {
   private final Distinct neighbours;
   private final Pool<Edges> scratch = new Pool<>(Edges::new);
 
-  /** Those for this rank, by source. */
-  private final List<Batch> batches = new ArrayList<>();
+  /** Those for this rank, by name. */
+  private final Map<Long, Batch> named = new ConcurrentSkipListMap<>();
+
+  private final List<Batch> batches;
+  private final int[] firstSlots;
 
   /** Collective. */
   Reversed(Team team, Tiling tiling, Uploaded uploaded) {
-
-    Partition ids = tiling.vertices();
     this.team = team;
     this.tiling = tiling;
+    this.ids = tiling.vertices();
     this.owners = new Owners(ids);
-    this.bucketBits =
-        Math.clamp(
-            Integer.SIZE - Integer.numberOfLeadingZeros(ids.total() / USUAL_BUCKETS),
-            Integer.numberOfTrailingZeros(Graph.PAGE_ROWS),
-            MOST_BUCKET_BITS);
+    this.slabs = uploaded.slabs();
     int[] counts = new int[team.size()];
-    Arrays.setAll(counts, rank -> Math.ceilDiv(ids.count(rank), 1 << bucketBits));
+    Arrays.setAll(counts, rank -> Math.ceilDiv(ids.count(rank), 1 << BUCKET_BITS));
     this.buckets = Partition.ofSizes(counts);
     this.shift = new int[team.size()];
-    Arrays.setAll(shift, rank -> (buckets.first(rank) << bucketBits) - ids.first(rank));
+    Arrays.setAll(shift, rank -> (buckets.first(rank) << BUCKET_BITS) - ids.first(rank));
     this.neighbours = new Distinct(team.size() == 1 ? 0 : ids.total());
-    Waves waves = new Waves(tiling, BUCKETS_A_BATCH << bucketBits, BATCHES_OF_A_STREAM);
-    List<List<Waves.Range>> own = waves.of(team.rank(), tiling.stretches(team.rank(), v -> v));
-    List<Batch> firstOnes = new ArrayList<>();
-    for (List<Waves.Range> wave : own) {
-      wave.forEach(rows -> uploaded.await(rows.from(), rows.to()));
-      firstOnes.addAll(reverse(uploaded.first(), wave));
+    List<List<Waves.Range>> waves =
+        new Waves(tiling, EdgePage.ROWS, PAGES_OF_A_STREAM)
+            .of(team.rank(), tiling.stretches(team.rank(), v -> v));
+    for (List<Waves.Range> wave : waves) {
+      send(wave, rows -> firstOf(uploaded.awaitFirst(rows.from())));
     }
-    Map<Integer, Batch> bySource = new ConcurrentSkipListMap<>();
-    firstOnes.forEach(batch -> bySource.put(batch.firstSource, batch));
-    firstOnes.clear();
-    Predicate<Waves.Range> cameEarly =
-        rows -> uploaded.first().hasLateCodes(rows.from(), rows.to());
-    List<Batch> added = new ArrayList<>();
-    if (Collectives.sum(team, own.stream().flatMap(List::stream).filter(cameEarly).count()) > 0) {
-      for (List<Waves.Range> wave : own) {
-        wave.forEach(rows -> uploaded.awaitFar(rows.from(), rows.to()));
-        List<Waves.Range> early = wave.stream().filter(cameEarly).toList();
-        weigh(uploaded.first(), early, bySource);
-        added.addAll(reverse(uploaded.added(), early));
+    if (Collectives.sum(team, uploaded.hasEarlyParts() ? 1 : 0) > 0) {
+      for (List<Waves.Range> wave : waves) {
+        send(wave, rows -> restOf(uploaded.awaitFar(rows.from())));
       }
     }
-    batches.addAll(bySource.values());
-    batches.addAll(added);
-    batches.sort(Comparator.comparingInt(Batch::firstSource));
+    this.batches = List.copyOf(named.values());
+    this.firstSlots = new int[batches.size()];
   }
 
-  /** One wave. Returns the batches for this rank that have any edge. */
-  private List<Batch> reverse(Listed listed, List<Waves.Range> wave) {
-    List<Dealt> dealt =
-        Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(listed, wave.get(i), edges)));
+  private static Stream<Due> firstOf(Listed first) {
+    return Stream.of(new Due(first, false, true, first.codes() != null));
+  }
+
+  private static Stream<Due> restOf(List<Listed> far) {
+    return far.size() == 1
+        ? Stream.empty()
+        : Stream.of(new Due(far.get(0), false, false, true), new Due(far.get(1), true, true, true));
+  }
+
+  /** One wave, of a range for each page. */
+  private void send(List<Waves.Range> wave, Function<Waves.Range, Stream<Due>> ofPage) {
+    List<Due> due = wave.stream().flatMap(ofPage).toList();
+    List<List<Batch>> dealt =
+        Parallel.map(due.size(), i -> scratch.lend(edges -> deal(due.get(i), edges)));
+    List<List<Batch>> byRank =
+        IntStream.range(0, team.size())
+            .mapToObj(
+                rank -> dealt.stream().map(all -> all.get(rank)).filter(b -> !b.isEmpty()).toList())
+            .toList();
     Parallel.forRange(
-        tiling.vertices().total(), IDS_A_TASK, (from, to) -> meetEnds(dealt, from, to));
-    List<Batch> heard =
-        exchange(dealt.stream().map(Dealt::byRank).toList(), Batch::encode, Batch::read);
-    Parallel.forEach(heard.size(), i -> scratch.use(edges -> meet(heard.get(i), edges)));
-    return Stream.concat(heard.stream(), dealt.stream().map(all -> all.byRank.get(team.rank())))
-        .filter(batch -> batch.size() > 0)
-        .toList();
-  }
-
-  /** One wave of codes, for the batches that have come before. */
-  private void weigh(Listed listed, List<Waves.Range> wave, Map<Integer, Batch> bySource) {
-    List<List<Codes>> dealt =
+        ids.total(), IDS_A_TASK, (from, to) -> scratch.use(e -> meetEnds(byRank, from, to, e)));
+    List<byte[]> messages =
         Parallel.map(
-            wave.size(), i -> scratch.lend(edges -> dealCodes(listed, wave.get(i), edges)));
-    List<Codes> all = exchange(dealt, Codes::encode, Codes::read);
-    dealt.stream()
-        .map(byRank -> byRank.get(team.rank()))
-        .filter(some -> some.codes.count() > 0)
-        .forEach(all::add);
-    Parallel.forEach(
-        all.size(),
-        i -> {
-          Codes some = all.get(i);
-          Batch batch = Objects.requireNonNull(bySource.get(some.firstSource));
-          bySource.put(some.firstSource, scratch.lend(edges -> weighed(batch, some.codes, edges)));
-        });
+            team.size(), rank -> encode(rank == team.rank() ? List.of() : byRank.get(rank)));
+    List<Batch> heard = new ArrayList<>(byRank.get(team.rank()));
+    for (byte[] message : team.exchange(messages.toArray(byte[][]::new))) {
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) heard.add(Batch.read(in));
+    }
+    Parallel.forEach(heard.size(), i -> scratch.use(edges -> keep(heard.get(i), edges)));
   }
 
-  private List<Codes> dealCodes(Listed from, Waves.Range rows, Edges dealt) {
-    Listed.Edges listed = dealt.listed;
-    listed.size = 0;
-    from.read(rows.from(), rows.to(), true, listed);
-    dealt.makeRoom(listed.size);
-    int[] starts = countInPlace(listed.target, listed.size);
+  private static byte[] encode(List<Batch> some) {
+    ByteWriter out = new ByteWriter();
+    some.forEach(batch -> batch.writeTo(out));
+    return out.toArray();
+  }
+
+  /** A batch for each rank. */
+  private List<Batch> deal(Due due, Edges edges) {
+    Tiling.Page page = due.listed.page();
+    due.listed.read(edges);
+    if (due.codes) markPaid(page.bank(), edges);
+    int[] starts = countInPlace(edges.target, edges.size);
     Counts.toStartsInPlace(starts);
-    int[] next = starts.clone();
-    int[] target = listed.target;
-    int[] code = listed.code;
-    int[] into = dealt.end;
-    Hoist.arrays(next, target, code, into);
-    for (int e = 0, size = listed.size, bits = bucketBits; e < size; e++) {
-      into[next[target[e] >>> bits]++] = code[e];
+    int[] ends = due.pairs ? dealEnds(edges, starts.clone()) : null;
+    int[] codes = due.codes ? dealCodes(edges, starts.clone()) : null;
+    List<Batch> byRank = new ArrayList<>();
+    for (int rank = 0; rank < team.size(); rank++) {
+      int[] own = Arrays.copyOfRange(starts, buckets.first(rank), buckets.first(rank + 1) + 1);
+      int from = own[0];
+      int to = own[own.length - 1];
+      for (int i = 0; i < own.length; i++) own[i] -= from;
+      byRank.add(
+          new Batch(
+              2L * page.firstVertex() + (due.isAdded ? 1 : 0),
+              ends == null ? null : new Pairs(own, Column.ofInts(ends, from, to)),
+              codes == null ? null : edges.coder.writePlain(codes, from, to)));
     }
-    int firstSource = tiling.vertices().first(team.rank()) + rows.from();
-    return IntStream.range(0, team.size())
-        .mapToObj(rank ->
-            listed.coder.write(into, starts[buckets.first(rank)], starts[buckets.first(rank + 1)]))
-        .map(codes -> new Codes(firstSource, codes))
-        .toList();
+    return byRank;
   }
 
-  private Batch weighed(Batch batch, Column codes, Edges copy) {
-    copy.makeRoom(batch.size());
-    int[] end = copy.end;
-    int[] code = copy.source;
-    copy.listed.coder.read(batch.ends, 0, copy.size, end, 0);
-    copy.listed.coder.read(codes, 0, copy.size, code, 0);
-    Hoist.arrays(end, code);
-    for (int e = 0, size = copy.size, bits = bucketBits; e < size; e++) {
-      end[e] |= code[e] << bits;
+  private void markPaid(int bank, Edges edges) {
+    int[] target = edges.target;
+    int[] code = edges.code;
+    int first = tiling.banks().first(bank);
+    int last = tiling.banks().first(bank + 1) - 1;
+    Hoist.arrays(target, code);
+    for (int e = 0, size = edges.size; e < size; e++) {
+      code[e] |= ((target[e] - first) | (last - target[e])) >> 31 & EntryCode.PAID;
     }
-    return new Batch(
-        batch.firstSource, batch.starts, batch.gaps, copy.listed.coder.write(end, 0, copy.size));
   }
 
-  int bucketBits() {
-    return bucketBits;
+  /** Makes each id its bucket above its row, and counts them by bucket. */
+  private int[] countInPlace(int[] target, int size) {
+    int[] counts = new int[buckets.total() + 1];
+    int[] shifts = shift;
+    Owners owner = owners;
+    Hoist.arrays(target, shifts, owner);
+    for (int e = 0; e < size; e++) {
+      target[e] += shifts[owner.of(target[e])];
+      counts[target[e] >>> BUCKET_BITS]++;
+    }
+    return counts;
+  }
+
+  private static int[] dealEnds(Edges edges, int[] next) {
+    int[] row = edges.row;
+    int[] target = edges.target;
+    int[] into = edges.spare();
+    Hoist.arrays(row, target, into, next);
+    for (int e = 0, size = edges.size; e < size; e++) {
+      into[next[target[e] >>> BUCKET_BITS]++] = target[e] << EdgePage.ROW_BITS | row[e];
+    }
+    return into;
+  }
+
+  /** Uses the rows up. */
+  private static int[] dealCodes(Edges edges, int[] next) {
+    int[] code = edges.code;
+    int[] target = edges.target;
+    int[] into = edges.row;
+    Hoist.arrays(code, target, into, next);
+    for (int e = 0, size = edges.size; e < size; e++) {
+      into[next[target[e] >>> BUCKET_BITS]++] = code[e];
+    }
+    return into;
+  }
+
+  /**
+   * Counts the ends of a wave's edges among the neighbours. A range of ids is in the cache, and a
+   * thread that has it to itself needs no atomic writes.
+   */
+  private void meetEnds(List<List<Batch>> byRank, int fromId, int toId, Edges copy) {
+    for (int rank = 0; rank < team.size(); rank++) {
+      int first = ids.first(rank);
+      int from = Math.max(fromId, first) - first;
+      int to = Math.min(toId, ids.first(rank + 1)) - first;
+      if (rank == team.rank() || from >= to) continue;
+      for (Batch batch : byRank.get(rank)) {
+        if (batch.pairs == null) continue;
+        copy.size = 0;
+        append(batch, from, to, 0, copy);
+        int[] row = copy.row;
+        Hoist.arrays(row, neighbours);
+        for (int e = 0, size = copy.size; e < size; e++) {
+          if (row[e] >= from && row[e] < to) neighbours.add(first + row[e]);
+        }
+      }
+    }
+  }
+
+  private void keep(Batch batch, Edges copy) {
+    Column codes = batch.codes == null ? null : slabs.keep(batch.codes);
+    if (batch.pairs == null) {
+      Pairs before = Objects.requireNonNull(named.get(batch.name)).pairs;
+      named.put(batch.name, new Batch(batch.name, before, codes));
+      return;
+    }
+    Pairs pairs = new Pairs(batch.starts(), slabs.keep(batch.ends()));
+    named.put(batch.name, new Batch(batch.name, pairs, codes));
+    if (isOwn(batch)) return;
+    copy.makeRoom(pairs.ends.count());
+    int[] source = copy.target;
+    copy.coder.read(pairs.ends, 0, copy.size, source, 0);
+    for (int e = 0, size = copy.size, first = batch.firstSource(); e < size; e++) {
+      source[e] = first + (source[e] & IN_PAGE);
+    }
+    neighbours.addClose(source, copy.size);
+  }
+
+  private boolean isOwn(Batch batch) {
+    return owners.of(batch.firstSource()) == team.rank();
   }
 
   /** Of this rank's vertices, on other ranks. */
@@ -261,165 +312,70 @@ final class Reversed {
   }
 
   long count() {
-    return batches.stream().mapToLong(Batch::size).sum();
+    return batches.stream().mapToLong(batch -> batch.ends().count()).sum();
   }
 
-  private Dealt deal(Listed from, Waves.Range rows, Edges dealt) {
-    Listed.Edges listed = dealt.listed;
-    listed.size = 0;
-    from.read(rows.from(), rows.to(), false, listed);
-    dealt.makeRoom(listed.size);
-    markPaid(listed);
-
-    int[] starts = countInPlace(listed.target, listed.size);
-    Counts.toStartsInPlace(starts);
-    int firstSource = tiling.vertices().first(team.rank()) + rows.from();
-    scatter(listed, starts.clone(), firstSource, dealt);
-    List<Batch> byRank = new ArrayList<>();
-    for (int rank = 0; rank < team.size(); rank++) {
-      int[] own = Arrays.copyOfRange(starts, buckets.first(rank), buckets.first(rank + 1) + 1);
-      int first = own[0];
-      int end = own[own.length - 1];
-      for (int i = 0; i < own.length; i++) {
-        own[i] -= first;
-      }
-      Column gaps = listed.coder.write(dealt.source, first, end);
-      byRank.add(new Batch(firstSource, own, gaps, listed.coder.write(dealt.end, first, end)));
-    }
-    char[] rowInBucket = new char[team.size() == 1 ? 0 : listed.size];
-    int[] end = dealt.end;
-    Hoist.arrays(end, rowInBucket);
-    for (int e = 0, mask = (1 << bucketBits) - 1; e < rowInBucket.length; e++) {
-      rowInBucket[e] = (char) (end[e] & mask);
-    }
-    return new Dealt(byRank, starts, rowInBucket);
+  /** Once the {@link #neighbours} have become the halo, counts each page's sources among those. */
+  void numberSources() {
+    Parallel.forEach(
+        batches.size(), i -> firstSlots[i] = scratch.lend(edges -> number(batches.get(i), edges)));
   }
 
-  private void markPaid(Listed.Edges edges) {
-    int[] source = edges.source;
-    int[] target = edges.target;
-    int[] code = edges.code;
-    Hoist.arrays(source, target, code);
-    for (int e = 0, size = edges.size; e < size; ) {
-      int bank = tiling.banks().owner(source[e]);
-      int first = tiling.banks().first(bank);
-      for (int last = tiling.banks().first(bank + 1) - 1; e < size && source[e] <= last; e++) {
-        code[e] |= EntryCode.PAID & ((target[e] - first) | (last - target[e])) >> 31;
+  /** Returns the slot that they are counted from. */
+  private int number(Batch batch, Edges copy) {
+    if (isOwn(batch)) return batch.firstSource() - ids.first(team.rank());
+    copy.makeRoom(batch.ends().count());
+    int[] end = copy.target;
+    copy.coder.read(batch.ends(), 0, copy.size, end, 0);
+    Distinct halo = neighbours;
+    int first = batch.firstSource();
+    int before = halo.numberOf(first);
+    Hoist.arrays(end, halo);
+    for (int e = 0, size = copy.size; e < size; e++) {
+      end[e] = (end[e] & ~IN_PAGE) | (halo.numberOf(first + (end[e] & IN_PAGE)) - before);
+    }
+    batch.ends().bytes().copyFrom(Column.ofInts(end, 0, copy.size).bytes());
+    return ids.count(team.rank()) + before;
+  }
+
+  /** Deals the edges into some of this rank's rows, after {@link #numberSources}. */
+  void deal(Waves.Range rows, Piles piles, Edges copy) {
+    copy.size = 0;
+    for (int i = 0; i < batches.size(); i++) {
+      Batch batch = batches.get(i);
+      int at = copy.size;
+      int from = append(batch, rows.from(), rows.to(), firstSlots[i], copy);
+      copy.coder.read(
+          Objects.requireNonNull(batch.codes), from, from + copy.size - at, copy.code, at);
+      if (copy.size >= AT_ONCE || i + 1 == batches.size()) {
+        piles.add(copy.row, 0, copy.target, 0, copy.code, copy.size);
+        copy.size = 0;
       }
     }
   }
 
   /**
-   * Counts the ends of a wave's edges among the neighbours. Bucket by bucket they are in the cache,
-   * and a thread that has a range of ids to itself needs no atomic writes.
+   * Appends a batch's edges into the buckets of some rows, with their sources as targets. Returns
+   * the place of the first in the batch.
    */
-  private void meetEnds(List<Dealt> wave, int fromId, int toId) {
-    Partition ids = tiling.vertices();
-    for (int rank = 0; rank < team.size(); rank++) {
-      int from = Math.max(fromId, ids.first(rank)) - ids.first(rank);
-      int to = Math.min(toId, ids.first(rank + 1)) - ids.first(rank);
-      if (rank == team.rank() || from >= to) continue;
-      for (int bucket = from >> bucketBits; bucket <= (to - 1) >> bucketBits; bucket++) {
-        int firstId = ids.first(rank) + (bucket << bucketBits);
-        for (Dealt dealt : wave) {
-          int at = buckets.first(rank) + bucket;
-          for (int e = dealt.starts[at], end = dealt.starts[at + 1]; e < end; e++) {
-            int id = firstId + dealt.rows[e];
-            if (id >= fromId && id < toId) neighbours.add(id);
-          }
-        }
+  private static int append(Batch batch, int fromRow, int toRow, int firstSource, Edges copy) {
+    int[] starts = batch.starts();
+    int firstBucket = fromRow >> BUCKET_BITS;
+    int endBucket = ((toRow - 1) >> BUCKET_BITS) + 1;
+    int shift = copy.size - starts[firstBucket];
+    copy.grow(starts[endBucket] + shift);
+    int[] row = copy.row;
+    int[] end = copy.target;
+    copy.coder.read(
+        batch.ends(), starts[firstBucket], starts[endBucket], end, starts[firstBucket] + shift);
+    Hoist.arrays(row, end);
+    for (int bucket = firstBucket, e = starts[bucket] + shift; bucket < endBucket; bucket++) {
+      // A counted loop would be unrolled, for twenty edges.
+      for (int last = starts[bucket + 1] + shift; e != last; e++) {
+        row[e] = bucket << BUCKET_BITS | end[e] >>> EdgePage.ROW_BITS;
+        end[e] = firstSource + (end[e] & IN_PAGE);
       }
     }
-  }
-
-  /** Makes each id its bucket above its row, and counts them by bucket. */
-  private int[] countInPlace(int[] target, int size) {
-    int[] counts = new int[buckets.total() + 1];
-    Hoist.arrays(target, shift, owners);
-    for (int e = 0; e < size; e++) {
-      target[e] += shift[owners.of(target[e])];
-      counts[target[e] >>> bucketBits]++;
-    }
-    return counts;
-  }
-
-  private void scatter(Listed.Edges listed, int[] next, int firstSource, Edges into) {
-    int[] source = listed.source;
-    int[] target = listed.target;
-    int[] code = listed.code;
-    int[] gap = into.source;
-    int[] end = into.end;
-    int[] last = new int[next.length];
-    Arrays.fill(last, firstSource);
-    Hoist.arrays(source, target, code, gap, end);
-    for (int e = 0, size = listed.size, bits = bucketBits; e < size; e++) {
-      int bucket = target[e] >>> bits;
-      int place = next[bucket]++;
-      gap[place] = source[e] - last[bucket];
-      last[bucket] = source[e];
-      end[place] = code[e] << bits | (target[e] & ((1 << bits) - 1));
-    }
-  }
-
-  /** Each list has an item for each rank. Returns what the other ranks had for this one. */
-  private <T> List<T> exchange(
-      List<List<T>> made, Function<T, byte[]> encode, Function<ByteReader, T> read) {
-    List<byte[]> messages =
-        Parallel.map(
-            team.size(),
-            rank ->
-                rank == team.rank()
-                    ? new byte[0]
-                    : Packed.join(
-                        made.stream()
-                            .map(all -> encode.apply(all.get(rank)))
-                            .toArray(byte[][]::new)));
-    List<T> heard = new ArrayList<>();
-    for (byte[] message : team.exchange(messages.toArray(byte[][]::new))) {
-      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) heard.add(read.apply(in));
-    }
-    return heard;
-  }
-
-  /** Counts a batch's sources among the neighbours. */
-  private void meet(Batch batch, Edges copy) {
-    copy.makeRoom(batch.size());
-    copy.listed.coder.read(batch.gaps, 0, batch.size(), copy.source, 0);
-    for (int bucket = 0; bucket + 1 < batch.starts.length; bucket++) {
-      batch.addUp(copy.source, batch.starts[bucket], batch.starts[bucket + 1]);
-    }
-    neighbours.addClose(copy.source, batch.size());
-  }
-
-  /**
-   * Reads the edges into some of this rank's buckets, by bucket and then about by source, and
-   * returns where each bucket begins. At full size a batch has under a hundred for one bucket, and
-   * finding them in its columns costs more than reading them.
-   */
-  int[] read(int firstBucket, int count, Edges into) {
-    int[] begins = new int[count + 1];
-    for (Batch batch : batches) {
-      for (int i = 0; i < count; i++) {
-        begins[i + 1] += batch.starts[firstBucket + i + 1] - batch.starts[firstBucket + i];
-      }
-    }
-    for (int i = 0; i < count; i++) begins[i + 1] = Math.addExact(begins[i + 1], begins[i]);
-    into.makeRoom(begins[count]);
-    int[] next = begins.clone();
-    for (Batch batch : batches) {
-      int from = batch.starts[firstBucket];
-      int size = batch.starts[firstBucket + count] - from;
-      if (size == 0) continue;
-      into.ofBatch = IntArrays.grow(into.ofBatch, 2 * size, 0);
-      into.listed.coder.read(batch.gaps, from, from + size, into.ofBatch, 0);
-      into.listed.coder.read(batch.ends, from, from + size, into.ofBatch, size);
-      for (int i = 0, at = 0, length; i < count; next[i++] += length, at += length) {
-        length = batch.starts[firstBucket + i + 1] - from - at;
-        batch.addUp(into.ofBatch, at, at + length);
-        System.arraycopy(into.ofBatch, at, into.source, next[i], length);
-        System.arraycopy(into.ofBatch, size + at, into.end, next[i], length);
-      }
-    }
-    return begins;
+    return starts[firstBucket];
   }
 }

@@ -65,8 +65,8 @@ final class Strips {
     long entries = uploaded.count() + reversed.count() + nearEntries;
     this.writer = new GraphWriter(team, tiling.vertices(), reversed.neighbours(), entries);
     this.survey = new Survey.Ahead(writer);
-    this.sorters =
-        new Pool<>(() -> new MergedRows(uploaded, reversed, new NearEntries(near, first), first));
+    reversed.numberSources();
+    this.sorters = new Pool<>(() -> new MergedRows(uploaded, reversed, near, writer, first));
     int share = Integer.highestOneBit(tiling.vertices().total() / team.size() / FEWEST_OF_A_RANK);
     this.stretches =
         tiling.stretches(
@@ -115,7 +115,7 @@ final class Strips {
                 .toList();
         waiting.removeAll(ready);
         ready.forEach(strip -> near.borrow(first + strip.from(), parts));
-        Parallel.forEach(ready.size(), i -> sorters.use(rows -> rows.write(ready.get(i), writer)));
+        Parallel.forEach(ready.size(), i -> sorters.use(rows -> rows.write(ready.get(i))));
         writer.publish();
         Parallel.forEach(ready.size(), i -> survey.measure(ready.get(i).from(), ready.get(i).to()));
         tell(() -> ready.forEach(strip -> done.put(strip.from(), strip)));

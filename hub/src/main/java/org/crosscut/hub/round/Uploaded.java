@@ -1,7 +1,12 @@
 package org.crosscut.hub.round;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +17,9 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Pool;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Partition;
+import org.crosscut.graph.Slabs;
 import org.crosscut.hub.round.Listed.Edges;
 import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.wire.EdgeLayers;
@@ -23,7 +30,7 @@ import org.crosscut.protocol.wire.SplitReader;
 
 /**
  * The edges on one rank's pages, each at the row that listed it. A page is decoded when it arrives,
- * in the background, and packed at once. A {@link SplitPage}'s near part is kept as it came.
+ * in the background, but a {@link SplitPage}'s near part is kept as it came.
  */
 final class Uploaded implements AutoCloseable {
   private final Layout layout;
@@ -33,19 +40,22 @@ final class Uploaded implements AutoCloseable {
   /** Owned vertices by page. */
   private final Partition rows;
 
-  /** The edges of each page's first part, or of both its layers. */
-  private final Listed first;
+  private final int firstVertex;
+  private final Slabs slabs = new Slabs();
 
-  /** Those of a far part that follows an early one. */
-  private final Listed added;
+  /** By bank, its {@link Ghosts#tables table}, until its far parts have been read. */
+  private final int[][] ghosts;
 
   // By page.
+  private final Listed[] first;
+  private final List<List<Listed>> far;
   private final int[] partsRead;
   private final Map<Integer, byte[]> firstLayer = new ConcurrentHashMap<>();
   private final int[][] runs;
+  private final int[] endOfBlocks;
   private final int[] reach;
   private final int[] partsBeforeNear;
-  private final byte[][] near;
+  private final MemorySegment[] near;
 
   // The pages that have their first edges, all that are not near, and all.
   private final BitSet stored = new BitSet();
@@ -63,18 +73,21 @@ final class Uploaded implements AutoCloseable {
     this.rows =
         Partition.ofSizes(
             pages.isEmpty() ? new int[1] : pages.stream().mapToInt(Page::rows).toArray());
-    this.first = new Listed(tiling, pages, rows);
-    this.added = new Listed(tiling, pages, rows);
+    this.firstVertex = tiling.vertices().first(rank);
+    this.ghosts = ghosts;
+    this.first = new Listed[pages.size()];
+    this.far = new ArrayList<>(Collections.nCopies(pages.size(), List.of()));
     this.partsRead = new int[pages.size()];
 
     this.runs = new int[pages.size()][];
     this.partsBeforeNear = new int[pages.size()];
+    this.endOfBlocks = new int[pages.size()];
     this.reach = new int[pages.size()];
-    this.near = new byte[pages.size()][];
-    this.reading = new Aside<>("uploads", () -> readAll(ghosts, parts));
+    this.near = new MemorySegment[pages.size()];
+    this.reading = new Aside<>("uploads", () -> readAll(parts));
   }
 
-  private boolean readAll(int[][] ghosts, Parts parts) {
+  private boolean readAll(Parts parts) {
     Pool<Edges> scratch = new Pool<>(Edges::new);
     try {
       List<Integer> due =
@@ -84,7 +97,7 @@ final class Uploaded implements AutoCloseable {
               .toList();
       parts.fetch(
           due.stream().map(page -> layout.part(pages.get(page))).toList(),
-          (body, place) -> scratch.use(edges -> take(due.get(place), body, ghosts, edges)));
+          (body, place) -> scratch.use(edges -> take(due.get(place), body, edges)));
       return true;
     } finally {
       tell(() -> hasEnded = true);
@@ -100,18 +113,25 @@ final class Uploaded implements AutoCloseable {
     notifyAll();
   }
 
-  /** Waits for the {@link #first} edges of the owned vertices in {@code [from, to)}. */
-  void await(int from, int to) {
-    await(stored, from, to);
+  /** Waits for the first part of an owned vertex's page. An early one has no codes. */
+  Listed awaitFirst(int v) {
+    return first[await(stored, v)];
   }
 
-  /** Waits for all but their near edges. */
-  void awaitFar(int from, int to) {
-    await(weighed, from, to);
+  /** Waits for all its edges but the near ones: the first part's, and any that were added. */
+  List<Listed> awaitFar(int v) {
+    return far.get(await(weighed, v));
   }
 
-  private void await(BitSet done, int from, int to) {
-    if (!arrive(() -> done.nextClearBit(rows.owner(from)) > rows.owner(to - 1))) awaitAll();
+  private int await(BitSet done, int v) {
+    int page = rows.owner(v);
+    if (!arrive(() -> done.get(page))) awaitAll();
+    return page;
+  }
+
+  /** Once all first parts have come. */
+  boolean hasEarlyParts() {
+    return Arrays.stream(first).anyMatch(listed -> listed.codes() == null);
   }
 
   /** Waits until some of the items pass a test of {@link #areWhole}, and returns those. */
@@ -146,19 +166,21 @@ final class Uploaded implements AutoCloseable {
     reading.stop();
   }
 
-  private void take(int number, byte[] body, int[][] ghosts, Edges scratch) {
+  private void take(int number, byte[] body, Edges scratch) {
     Page page = pages.get(number);
     EdgeLayers layers = layout.header(page.bank()).page(page.index());
     int before = partsRead[number]++;
     if (before == 0 && SplitPage.isEarly(body)) {
       scratch.reader.readEarly(body, layers);
-      first.putPairs(number, scratch.reader.byRow(), ghosts[page.bank()], scratch);
+      noteBlocks(number, scratch.reader);
+      first[number] = list(page, scratch.reader.byRow(), scratch);
       tell(() -> stored.set(number));
     } else if (reach[number] > 0) {
-      near[number] = body;
+      near[number] = slabs.keep(MemorySegment.ofArray(body));
       tell(() -> whole.set(number));
     } else if (!firstLayer.containsKey(number) && (before > 0 || SplitPage.isFar(body))) {
-      takeFar(number, body, ghosts[page.bank()], scratch);
+      scratch.reader.readFar(body, layers);
+      takeFar(number, scratch);
     } else if (before == 0 && EdgePage.hasOnlyPairs(body)) {
       firstLayer.put(number, body);
     } else {
@@ -168,34 +190,76 @@ final class Uploaded implements AutoCloseable {
           layers.decode(pairs == null ? List.of(body) : List.of(pairs, body), blocks::add);
       runs[number] =
           LabelRuns.starts(blocks.toIntArray(), read.firstRow(), read.firstRow() + page.rows());
-      first.put(number, read, ghosts[page.bank()], scratch);
-      tell(() -> List.of(stored, weighed, whole).forEach(done -> done.set(number)));
+      first[number] = list(page, read, scratch).weighed(read.step(), slabs, scratch);
+      hasFar(number, List.of(first[number]));
+      tell(() -> whole.set(number));
     }
   }
 
-  private void takeFar(int number, byte[] body, int[] vertexOfGhost, Edges scratch) {
+  private Listed list(Page page, EdgePage edges, Edges scratch) {
+    int bank = page.bank();
+    return Listed.of(page, edges, tiling.banks().count(bank), ghosts[bank], slabs, scratch);
+  }
+
+  private void takeFar(int number, Edges scratch) {
     Page page = pages.get(number);
     SplitReader reader = scratch.reader;
-    reader.readFar(body, layout.header(page.bank()).page(page.index()));
-    runs[number] = reader.runs();
+    noteBlocks(number, reader);
     reach[number] = page.firstOfBank() + reader.reach();
     partsBeforeNear[number] = partsRead[number];
-    if (partsRead[number] == 1) {
-      SplitReader.requireSteps(0, reader.earlySteps().length);
-      first.put(number, reader.byRow(), vertexOfGhost, scratch);
-    } else {
-      first.putSteps(number, reader.earlySteps(), scratch);
-      added.put(number, reader.byRow(), vertexOfGhost, scratch);
+    boolean isFirst = partsRead[number] == 1;
+    SplitReader.requireSteps(isFirst ? 0 : first[number].size(), reader.earlySteps().length);
+    EdgePage read = reader.byRow();
+    Listed own = list(page, read, scratch).weighed(read.step(), slabs, scratch);
+    if (isFirst) first[number] = own;
+    hasFar(
+        number,
+        isFirst
+            ? List.of(own)
+            : List.of(first[number].weighed(reader.earlySteps(), slabs, scratch), own));
+  }
+
+  private synchronized void hasFar(int number, List<Listed> all) {
+    far.set(number, all);
+    stored.set(number);
+    weighed.set(number);
+    if (weighed.nextClearBit(0) == pages.size()) Arrays.fill(ghosts, new int[0]);
+    notifyAll();
+  }
+
+  /** With other blocks, a pair could be both near and far. */
+  private void noteBlocks(int number, SplitReader reader) {
+    if (runs[number] == null) {
+      runs[number] = reader.runs();
+      endOfBlocks[number] = reader.reach();
+    } else if (!Arrays.equals(runs[number], reader.runs())
+        || endOfBlocks[number] != reader.reach()) {
+      throw disagreement(pages.get(number));
     }
-    tell(() -> List.of(stored, weighed).forEach(done -> done.set(number)));
   }
 
-  Listed first() {
-    return first;
+  static FormatException disagreement(Page page) {
+    return new FormatException(
+        "the parts of page %d of bank %d disagree on its blocks"
+            .formatted(page.index(), page.bank()));
   }
 
-  Listed added() {
-    return added;
+  /** Reads a near part that has come. */
+  void readNear(int number, SplitReader reader) {
+    Page page = pages.get(number);
+    reader.readNear(
+        near[number].toArray(ValueLayout.JAVA_BYTE), layout.header(page.bank()).page(page.index()));
+    noteBlocks(number, reader);
+  }
+
+  /** As {@link #awaitFar} has given them. */
+  List<Listed> far(Page own) {
+    return far.get(rows.owner(own.firstVertex() - firstVertex));
+  }
+
+  /** For whatever else is needed until the rows are written. */
+  Slabs slabs() {
+    return slabs;
   }
 
   /** By page. */
@@ -213,18 +277,8 @@ final class Uploaded implements AutoCloseable {
     return reach;
   }
 
-  byte[] near(int page) {
-    return near[page];
-  }
-
+  /** Of the far edges. */
   long count() {
-    return first.count() + added.count();
-  }
-
-  /** Reads the edges of the owned vertices in {@code [from, to)}, but for near ones. */
-  void read(int from, int to, Edges into) {
-    into.size = 0;
-    first.read(from, to, true, into);
-    added.read(from, to, true, into);
+    return far.stream().flatMap(List::stream).mapToLong(Listed::size).sum();
   }
 }

@@ -17,7 +17,7 @@ import org.crosscut.bsp.Partition;
 record Waves(Tiling tiling, int rowsARange, int rangesOfAStream) {
 
   /** Of a rank in an average wave. This bounds the messages in the heap. */
-  private static final int RANGES_OF_A_RANK = 32;
+  private static final int RANGES_OF_A_RANK = 64;
 
   /** Of a rank's owned vertices. */
   record Range(int from, int to) {}

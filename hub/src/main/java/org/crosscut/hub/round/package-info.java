@@ -8,8 +8,9 @@
  *       rosters become {@code Ghosts}, and the pages the {@code Uploaded} edges.
  *   <li>Each far edge goes, {@code Reversed} and in {@code Waves}, to its other end's rank, and
  *       {@code Strips} of rows are written as their {@code NearParts} come: {@code MergedRows}
- *       sorts both kinds around the {@code NearEntries}. The {@code Merged} graph then gets the
- *       banks' {@code Patches}. {@code Solving} runs all of this, and the solver.
+ *       deals all to {@code Piles} and then to rows, and joins {@code Twins}. The {@code Merged}
+ *       graph then gets the banks' {@code Patches}. {@code Solving} runs all of this, and the
+ *       solver.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
  *   <li>{@code Screening} finds ring candidates, and {@code RingPost} has the banks score them.

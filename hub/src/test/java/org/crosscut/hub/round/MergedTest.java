@@ -161,9 +161,7 @@ class MergedTest {
           Graph expected =
               Graph.build(team, tiling.vertices(), team.rank() == 0 ? List.of(all) : List.of());
           assertArrayEquals(expected.start(), found.start());
-          int entries = expected.entries();
-          assertArrayEquals(neighbours(expected), neighbours(found));
-          assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
+          assertArrayEquals(sortedRows(expected), sortedRows(found));
           // A block that crosses ranks is in the halo before its edges are known.
           int spare = split.isEmpty() ? 0 : ROWS[0];
           assertEquals(expected.slots() + spare / 2.0, found.slots(), spare / 2.0);
@@ -204,10 +202,10 @@ class MergedTest {
         new Uploaded(0, layout(), tiling, ghosts.tables(tiling), delivery(() -> {}))) {
       List<Waves.Range> early =
           waves.subList(0, waves.size() - 1).stream().flatMap(List::stream).toList();
-      early.forEach(rows -> uploaded.await(rows.from(), rows.to()));
+      early.forEach(rows -> uploaded.awaitFirst(rows.to() - 1));
       assertTrue(early.size() > 5 * waves.getLast().size());
       late.completeExceptionally(new Aborted("the read failed"));
-      assertThrows(Aborted.class, () -> uploaded.await(ROWS[0] - 1, ROWS[0]));
+      assertThrows(Aborted.class, () -> uploaded.awaitFirst(ROWS[0] - 1));
     }
   }
 
@@ -277,8 +275,18 @@ class MergedTest {
     assertThrows(Aborted.class, () -> merge(Team.SOLO));
   }
 
-  private static int[] neighbours(Graph graph) {
-    return Arrays.stream(graph.target(), 0, graph.entries()).map(graph::globalId).toArray();
+  /** Each entry is its neighbour's id above its weight's bits. */
+  private static long[] sortedRows(Graph graph) {
+    long[] all = new long[graph.entries()];
+    Arrays.setAll(
+        all,
+        e ->
+            (long) graph.globalId(graph.target()[e]) << Integer.SIZE
+                | Float.floatToRawIntBits(graph.weight()[e]));
+    for (int v = 0; v < graph.owned(); v++) {
+      Arrays.sort(all, graph.start()[v], graph.start()[v + 1]);
+    }
+    return all;
   }
 
   private static void assertHaloIsServed(Graph graph) {

@@ -97,8 +97,8 @@ record Flood(long[] marks, long[] known, int first, int end, int owned) {
 
   private void join(int v, int[] target, int from, int to) {
     Hoist.arrays(target, known, marks);
-    // The middle of a row is near its vertex, and in the cache.
-    for (int i = from, e = (from + to) >>> 1; i < to; i++, e = e + 1 < to ? e + 1 : from) {
+    // The end of a merged row is near its vertex, and in the cache.
+    for (int e = to - 1; e >= from; e--) {
       int u = target[e];
       if (u < owned && Marks.has(outside(u) == 0 ? marks : known, u)) {
         mark(v, target, from, to);
