@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.ledger.store.DayTotals;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Run;
@@ -13,9 +14,19 @@ import org.crosscut.ledger.store.Tally;
  */
 public final class DaySums {
   private final DayTotals totals = new DayTotals();
+  private final DayTotals.Sieve sieve;
   private int kind;
   private int shard;
   private int pairs;
+
+  public DaySums() {
+    this(DayTotals.Sieve.NONE);
+  }
+
+  /** Its batches have only the pairs that the sieve keeps. */
+  public DaySums(DayTotals.Sieve sieve) {
+    this.sieve = sieve;
+  }
 
   /** Runs the visitor for each batch of what {@link Snapshot#shard} gave. */
   public void readOwned(Shard owned, Runnable visitor) {
@@ -35,7 +46,7 @@ public final class DaySums {
   private void read(int itsKind, Shard partition, Runnable visitor) {
     kind = itsKind;
     shard = partition.number();
-    for (Sums sums = partition.sums(); (pairs = totals.next(sums)) > 0; ) visitor.run();
+    for (Sums sums = partition.sums(); (pairs = totals.next(sums, sieve)) > 0; ) visitor.run();
   }
 
   public int pairs() {
@@ -44,23 +55,43 @@ public final class DaySums {
 
   /** The pair's end in this shard. */
   public int account(int pair) {
-    long key = totals.keys()[pair];
-    int line =
-        kind == Shards.OWNED
-            ? Run.major(key)
-            : kind == Shards.MIRRORS ? Mirrors.line(key) : (int) (key / 2);
-    return line * Snapshot.SHARDS + shard;
+    return lineOf(totals.keys()[pair]) * Snapshot.SHARDS + shard;
   }
 
-  /** Gives each pair's {@link #account}. */
-  public void copyAccounts(int[] into) {
-    for (int pair = 0, end = pairs; pair < end; pair++) into[pair] = account(pair);
+  private int lineOf(long key) {
+    return kind == Shards.OWNED
+        ? Run.major(key)
+        : kind == Shards.MIRRORS ? Mirrors.line(key) : (int) (key / 2);
   }
 
-  /** Gives each owned pair's {@link #other} end. */
-  public void copyPayees(int[] into) {
-    long[] keys = totals.keys();
-    for (int pair = 0, end = pairs; pair < end; pair++) into[pair] = Run.minor(keys[pair]);
+  /** By pair. The methods that take a key also serve a sieve. */
+  public long[] keys() {
+    return totals.keys();
+  }
+
+  /** Gives so many keys' {@link #account}s, as places in their shard. */
+  public void copyLines(int count, long[] keys, int[] into) {
+    Hoist.arrays(keys, into);
+    if (kind == Shards.OWNED) {
+      for (int i = 0; i < count; i++) into[i] = Run.major(keys[i]);
+    } else {
+      for (int i = 0; i < count; i++) into[i] = lineOf(keys[i]);
+    }
+  }
+
+  /** Of an owned pair. */
+  public static int payeeOf(long key) {
+    return Run.minor(key);
+  }
+
+  /** Of a mirror, the paying bank's permanent number. */
+  public static int payerBankOf(long key) {
+    return Mirrors.bank(key);
+  }
+
+  /** Of a sum that a sieve is shown. */
+  public static int dayOf(int number) {
+    return Bins.dayOf(number);
   }
 
   /** Whether {@link #account} is the payee. */
@@ -74,9 +105,8 @@ public final class DaySums {
     return kind == Shards.OWNED ? Run.minor(key) : Mirrors.payerTag(key);
   }
 
-  /** Of a mirror, the paying bank's permanent number. */
   public int payerBank(int pair) {
-    return Mirrors.bank(totals.keys()[pair]);
+    return payerBankOf(totals.keys()[pair]);
   }
 
   /** A pair's sums are those from this up to the next pair's, which the last one has too. */

@@ -53,7 +53,7 @@ final class Directory {
     this.places = IntStream.range(0, BANK_NUMBERS).map(spec::placeOf).toArray();
     byte ownNumber = (byte) spec.numberOf(bank);
     Arrays.fill(bankNumbers, (byte) ~ownNumber);
-    Parallel.forEach(NamePage.count(size), this::read);
+    var _ = Parallel.mapWithWaits(NamePage.count(size), this::read);
     int count = 0;
     for (int word = 0; word < ownBits.length; word++) {
       int bits = 0;
@@ -72,7 +72,7 @@ final class Directory {
     return (account & Snapshot.SHARDS - 1) * lines + (account >>> SHARD_BITS);
   }
 
-  private void read(int number) {
+  private int read(int number) {
     NamePage page = new NamePage(voters.namePage(number));
     for (int place = 0; place < page.size(); place++) {
       int end = page.read(place);
@@ -81,6 +81,7 @@ final class Directory {
       bankNumbers[cell] = (byte) page.bank();
       tags[cell] = Books.payerTag(page.bytes(), NamePage.NAME_FROM, end);
     }
+    return number;
   }
 
   /** By ascending number, those of the ids that are this bank's accounts. */
@@ -125,14 +126,40 @@ final class Directory {
   int slot(int account) {
     int cell = cell(account);
     long word = ownBits[cell >>> WORD_BITS];
-    int slot = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ~(-1 << cell));
-    return own + (slot - own & -((int) word >>> cell & 1));
+    return own + (ownBefore(cell, word) - own & -((int) word >>> cell & 1));
+  }
+
+  private static int ownBefore(int cell, long word) {
+    return (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ~(-1 << cell));
   }
 
   /** Replaces so many accounts by their slots. */
   void toSlots(int count, int[] accounts) {
     Hoist.arrays(accounts, ownBits);
     for (int i = 0; i < count; i++) accounts[i] = slot(accounts[i]);
+  }
+
+  /** Above every account's place in its shard. */
+  int lines() {
+    return lines;
+  }
+
+  /**
+   * Leaves, of so many lines of a shard and their values, those that are this bank's, with slots
+   * for lines. Returns how many they are.
+   */
+  int keepOwnInPlace(int shard, int count, int[] itsLines, long[] values) {
+    long[] bits = ownBits;
+    Hoist.arrays(itsLines, values, bits);
+    int kept = 0;
+    for (int i = 0, first = shard * lines; i < count; i++) {
+      int cell = first + itsLines[i];
+      long word = bits[cell >>> WORD_BITS];
+      itsLines[kept] = ownBefore(cell, word);
+      values[kept] = values[i];
+      kept += (int) word >>> cell & 1;
+    }
+    return kept;
   }
 
   /** The same at every bank that knows the account, and all that a mirror keeps of its payer. */

@@ -2,9 +2,9 @@ package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosscut.base.KeyOrder;
 
 /**
  * Most inner links are honest, so each loses points, and few are picked. This finds those that are
@@ -32,25 +32,25 @@ final class Fans {
     int[] links = crossing.toArray();
     long[] keys = new long[links.length];
     for (int i = 0; i < links.length; i++) {
-      keys[i] = 2L * pool.account(links[i]) + pool.way(links[i]) / 2 << Integer.SIZE | links[i];
+      keys[i] = side(pool.account(links[i]), pool.way(links[i]) / 2);
     }
-    LongArrays.radixSort(keys);
+    int[] order = KeyOrder.sortInPlace(keys);
     filter =
         new long
             [Math.min(1 << FILTER_BITS, Integer.highestOneBit(links.length | 1) * 2) / Long.SIZE
                 + 1];
     for (int from = 0, to = 0; from < keys.length; from = to) {
-      long side = keys[from] >>> Integer.SIZE;
-      while (to < keys.length && keys[to] >>> Integer.SIZE == side) to++;
+      long side = keys[from];
+      while (to < keys.length && keys[to] == side) to++;
       if (to - from >= FEWEST_LINKS && to - from <= MOST_LINKS) {
         filter[wordOf(side)] |= 1L << side;
-        linksBySide.put(side, Arrays.stream(keys, from, to).mapToInt(key -> (int) key).toArray());
+        linksBySide.put(side, Arrays.stream(order, from, to).map(place -> links[place]).toArray());
       }
     }
   }
 
-  private static long side(int account, boolean isIncoming) {
-    return 2L * account + (isIncoming ? 1 : 0);
+  private static long side(int account, int oneIfIncoming) {
+    return 2L * account + oneIfIncoming;
   }
 
   private int wordOf(long side) {
@@ -58,8 +58,7 @@ final class Fans {
   }
 
   boolean include(int inner) {
-    return fits(inner, side(pool.account(inner), false))
-        || fits(inner, side(pool.other(inner), true));
+    return fits(inner, side(pool.account(inner), 0)) || fits(inner, side(pool.other(inner), 1));
   }
 
   private boolean fits(int inner, long side) {

@@ -1,7 +1,9 @@
 package org.crosscut.bank.flows;
 
+import java.util.stream.Stream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.ledger.Snapshot;
 
 /**
  * What each of the bank's accounts, by its {@linkplain Directory#slot slot}, did before the window:
@@ -30,14 +32,18 @@ final class Habits {
   private static final long LOWEST = 1 | 1L << SUM_BITS | 1L << PAIRS_AT;
   private static final long CARRIES =
       MOST_SUM + 1 | MOST_SUM + 1 << SUM_BITS | MOST_PAIRS + 1 << PAIRS_AT;
-  private static final long ACTIVE = Long.MIN_VALUE;
+  static final long ACTIVE = Long.MIN_VALUE;
   private static final int KINDS_OF_SUM = 16;
 
   private final long[] habits;
+  private final Object[] locks = Stream.generate(Object::new).limit(Snapshot.SHARDS).toArray();
   private final double unitsAnAmount;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private long touched;
+
   Habits(int accounts, double usualSum) {
-    habits = new long[accounts + 1];
+    habits = new long[accounts];
     unitsAnAmount = UNITS_A_USUAL_SUM / usualSum;
   }
 
@@ -56,17 +62,22 @@ final class Habits {
     return atPayer & ~MOST_SUM | (atPayer & MOST_SUM) << SUM_BITS;
   }
 
-  /**
-   * Any thread may add a batch. The loop has no branch, so that its cache misses overlap, though
-   * many payees are at a limit.
-   */
-  synchronized void add(int size, int[] accounts, long[] additions) {
+  /** Any thread may add to the accounts of one shard. */
+  void add(int shard, int size, int[] accounts, long[] additions) {
     long[] all = habits;
-    Hoist.arrays(all, accounts, additions);
-    for (int i = 0; i < size; i++) {
-      all[accounts[i]] = sum(all[accounts[i]], additions[i]);
+    long seen = 0;
+    // In so short a loop the cache's misses overlap.
+    for (int i = 0; i < size; i++) seen |= all[accounts[i]];
+    touched = seen;
+    synchronized (locks[shard]) {
+      add(size, accounts, additions, habits);
     }
-    all[all.length - 1] = 0;
+  }
+
+  /** The loop has no branch, though many accounts are at a limit. */
+  static void add(int size, int[] places, long[] additions, long[] table) {
+    Hoist.arrays(table, places, additions);
+    for (int i = 0; i < size; i++) table[places[i]] = sum(table[places[i]], additions[i]);
   }
 
   private static long sum(long one, long other) {
@@ -76,46 +87,9 @@ final class Habits {
     return habit ^ carries | carries - lowest;
   }
 
-  /** Joins the additions of each run of one account, and returns how many are left. */
-  static int joinRunsInPlace(int size, int[] accounts, long[] additions) {
-    Hoist.arrays(accounts, additions);
-    int last = -1;
-    int account = -1;
-    long sum = 0;
-    for (int i = 0; i < size; i++) {
-      int isNew = (account - accounts[i] | accounts[i] - account) >>> 31;
-      account = accounts[i];
-      sum = sum(sum & isNew - 1, additions[i]);
-      last += isNew;
-      accounts[last] = account;
-      additions[last] = sum;
-    }
-    return last + 1;
-  }
-
-  /**
-   * Leaves out the additions that would only make an active account active, which are most, and
-   * returns how many are left.
-   *
-   * @param isActive a bit for each account, which this sets. Threads may share it with no lock,
-   *     since a lost bit only lets a needless addition through.
-   */
-  static int keepNewsInPlace(int size, int[] accounts, long[] additions, int[] isActive) {
-    Hoist.arrays(accounts, additions, isActive);
-    int[] words = new int[size];
-    for (int i = 0; i < size; i++) words[i] = isActive[accounts[i] >>> 5];
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      int account = accounts[i];
-      long addition = additions[i];
-      accounts[kept] = account;
-      additions[kept] = addition;
-      kept += ((int) (addition >>> PAIRS_AT) | ~(words[i] >>> account)) & 1;
-    }
-    for (int i = 0; i < kept; i++) {
-      isActive[accounts[i] >>> 5] |= (int) (additions[i] >>> Long.SIZE - 1) << accounts[i];
-    }
-    return kept;
+  /** Of an addition. */
+  static int oneIfPast(long addition) {
+    return (int) (addition >>> PAIRS_AT) & 1;
   }
 
   private static long field(long habit, int at, long most) {

@@ -19,6 +19,7 @@ final class Joints {
   /** So the work for an end is bounded, however many its account has. */
   private static final int MOST_ENDS_APART = 16;
 
+  private static final int GRAIN = 1 << 18;
   private static final int DAY_AT = Integer.SIZE + 1;
   private static final int ACCOUNT_AT = DAY_AT + 6;
 
@@ -59,19 +60,28 @@ final class Joints {
         }
       }
     }
+    List<List<LongArrayList>> chunks =
+        Parallel.mapRanges(live.size(), GRAIN, (from, to) -> keys(from, to, included));
+    Parallel.forEach(
+        PARTS,
+        part -> {
+          LongArrayList some = new LongArrayList();
+          chunks.forEach(keys -> some.addAll(keys.get(part)));
+          long[] all = some.toLongArray();
+          Arrays.sort(all);
+          parts[part] = withNeighbours(all);
+        });
+  }
+
+  /** By part. */
+  private List<LongArrayList> keys(int from, int to, IntPredicate included) {
     List<LongArrayList> keys = Stream.generate(LongArrayList::new).limit(PARTS).toList();
-    for (int link = 0; link < live.size(); link++) {
+    for (int link = from; link < to; link++) {
       if (!included.test(link)) continue;
       add(live.nearEnd(link), keys);
       if (live.pool().isInner(live.link(link))) add(live.nearEnd(link) ^ 1, keys);
     }
-    Parallel.forEach(
-        PARTS,
-        part -> {
-          long[] all = keys.get(part).toLongArray();
-          Arrays.sort(all);
-          parts[part] = withNeighbours(all);
-        });
+    return keys;
   }
 
   /** Leaves out the ends that are near no other, as most are. */

@@ -1,11 +1,12 @@
 package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
+import org.crosscut.base.KeyOrder;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -104,14 +105,8 @@ final class LinkNames {
     ownRange = (int) Math.min(2 * Long.highestOneBit(HEADS_A_LINK * all.length), 1 << 30);
     int[] places = Indices.where(all.length, place -> some.get(all[place]));
     chosen = new long[places.length];
-    long[] named = new long[places.length];
-    for (int i = 0; i < places.length; i++) {
-      chosen[i] = nameOf(identities[places[i]], ownRange);
-      named[i] = all[places[i]];
-    }
-    LongArrays.radixSort(chosen, named);
-    Arrays.setAll(places, i -> (int) named[i]);
-    return places;
+    for (int i = 0; i < places.length; i++) chosen[i] = nameOf(identities[places[i]], ownRange);
+    return Tables.select(Tables.select(all, places), KeyOrder.sortInPlace(chosen));
   }
 
   void write(SymbolWriter out) {

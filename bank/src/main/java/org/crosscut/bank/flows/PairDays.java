@@ -23,7 +23,7 @@ final class PairDays {
   /** Of those, up to the newest booking day. The others are for the first rows of later days. */
   private static final int DAYS_BACK = 21;
 
-  private static final int SPELL_DAYS = 3;
+  static final int SPELL_DAYS = 3;
   private static final double JUMP = 4;
 
   /** A day with less than this share of its spell is a test payment, not an instalment. */
@@ -180,11 +180,6 @@ final class PairDays {
 
   int size(int link) {
     return Sizes.of(amounts[links[link]]);
-  }
-
-  /** What the pair paid before the window. */
-  double before(int pair) {
-    return befores[pair];
   }
 
   double total(int pair) {

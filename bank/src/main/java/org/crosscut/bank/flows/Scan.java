@@ -2,11 +2,14 @@ package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.DaySums;
 import org.crosscut.ledger.ShardSource;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.ledger.store.DayTotals.Loose;
 
 /**
  * The search's one pass over the cut. It fetches as the rest of the round does, but has shards of
@@ -39,9 +42,12 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
 
   private Habits read(double usualSum) {
     Habits habits = new Habits(directory.own(), usualSum);
-    int[] isPaid = new int[brief.accounts() / Integer.SIZE + 1];
-    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits, isPaid));
+    Supplier<Additions> waiting = Additions.to(habits, directory);
+    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits, waiting.get()));
     Parallel.forEach(Snapshot.SHARDS, shard -> readers.use(reader -> reader.read(shard)));
+    List<Reader> all = readers.all();
+    Parallel.forEach(all.size(), reader -> all.get(reader).waiting.finish());
+
     return habits;
   }
 
@@ -73,111 +79,129 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
     private final Scan scan;
     private final Directory directory;
     private final Habits habits;
-    private final int[] isPaid;
-    private final DaySums sums = new DaySums();
+    private final DaySums owned = new DaySums(this::siftOwned);
+    private final DaySums mirrors = new DaySums(this::siftMirrors);
+    private final DaySums whole = new DaySums();
     private final PairDays days;
+    private final PlainSums plain;
     private final Pool.Filler links;
+    private final Additions waiting;
 
-    // By pair of the batch.
-    private int[] accounts = {};
+    // By pair or sum of the batch.
+    private int[] lines = {};
     private long[] additions = {};
 
-    Reader(Scan scan, Habits habits, int[] isPaid) {
-      this.isPaid = isPaid;
+    Reader(Scan scan, Habits habits, Additions waiting) {
       this.scan = scan;
       this.directory = scan.directory;
       this.habits = habits;
       this.days = new PairDays(scan.brief.newestDay());
+      this.plain = new PlainSums(days.firstDay());
       this.links = scan.pool.new Filler();
+      this.waiting = waiting;
     }
 
     void read(int shard) {
-      sums.readOwned(scan.shard(shard), this::owned);
-      sums.readMirrors(scan.mirrors(shard), this::mirrors);
-      sums.readOutside(scan.outside(shard), this::outside);
+      owned.readOwned(scan.shard(shard), this::owned);
+      mirrors.readMirrors(scan.mirrors(shard), this::mirrors);
+      whole.readOutside(scan.outside(shard), this::outside);
+      waiting.finish(shard);
       if (links.hasAskedTooMuch()) {
         links.restart();
-        sums.readOwned(scan.shard(shard), () -> offerOwned(days.read(sums)));
-        sums.readMirrors(scan.mirrors(shard), () -> offerMirrors(days.read(sums)));
+        whole.readOwned(scan.shard(shard), () -> offerOwned(whole, days.read(whole)));
+        whole.readMirrors(scan.mirrors(shard), () -> offerMirrors(whole, days.read(whole)));
       }
       links.finish(shard, directory::bankOf);
     }
 
-    /** Takes a batch's links and accounts. Returns how many links. */
-    private int readBatch() {
-      int found = days.read(sums);
-      if (accounts.length < sums.pairs()) {
-        accounts = new int[sums.pairs() + sums.pairs() / 2];
-        additions = new long[accounts.length];
+    private void makeRoom(int size) {
+      if (lines.length < size) {
+        lines = new int[size + size / 2];
+        additions = new long[lines.length];
       }
-      sums.copyAccounts(accounts);
+    }
+
+    private int sift(Loose sums, int[] kept) {
+      makeRoom(sums.size());
+      return plain.sift(sums, links.leastSize(), habits, additions, kept);
+    }
+
+    /** Takes a batch's links, and what its pairs add at their payers. Returns how many links. */
+    private int readBatch(DaySums sums) {
+      int found = days.read(sums);
+      makeRoom(sums.pairs());
+      days.copyHabits(sums.pairs(), habits, additions);
       return found;
     }
 
-    private void copyHabitsAtPayees() {
-      long[] all = additions;
-      days.copyHabits(sums.pairs(), habits, all);
-      for (int pair = 0, end = sums.pairs(); pair < end; pair++) {
-        all[pair] = Habits.atPayee(all[pair]);
-      }
-    }
-
-    private void addInShard() {
-      add(Habits.joinRunsInPlace(sums.pairs(), accounts, additions));
-    }
-
-    private void add(int count) {
-      directory.toSlots(count, accounts);
-      habits.add(count, accounts, additions);
+    private int siftOwned(Loose sums, int[] kept) {
+      int count = sift(sums, kept);
+      addOwned(sums.size(), sums.keys());
+      return count;
     }
 
     private void owned() {
-      int found = readBatch();
-      days.copyHabits(sums.pairs(), habits, additions);
-      addInShard();
-      sums.copyPayees(accounts);
-      copyHabitsAtPayees();
-      add(Habits.keepNewsInPlace(sums.pairs(), accounts, additions, isPaid));
-      offerOwned(found);
+      int found = readBatch(owned);
+      addOwned(owned.pairs(), owned.keys());
+      offerOwned(owned, found);
+    }
+
+    private void addOwned(int size, long[] keys) {
+      addInShard(owned, size, keys);
+      waiting.addAtPayees(size, keys, additions);
+    }
+
+    private int siftMirrors(Loose sums, int[] kept) {
+      int count = sift(sums, kept);
+      addMirrors(sums.size(), sums.keys());
+      return count;
     }
 
     private void mirrors() {
-      int found = readBatch();
-      copyHabitsAtPayees();
-      for (int pair = 0; pair < sums.pairs(); pair++) {
+      int found = readBatch(mirrors);
+      addMirrors(mirrors.pairs(), mirrors.keys());
+      offerMirrors(mirrors, found);
+    }
+
+    private void addMirrors(int size, long[] keys) {
+      long[] all = additions;
+      for (int i = 0; i < size; i++) {
         // A bank that has left counts as any other non-member does.
-        if (directory.placeOf(sums.payerBank(pair)) < 0) {
-          additions[pair] = Habits.atPayee(habits.of(days.before(pair), 0));
-        }
+        long ifLeft = directory.placeOf(DaySums.payerBankOf(keys[i])) >> 31;
+        all[i] = Habits.atPayee(all[i]) & ~(Habits.ACTIVE & ifLeft);
       }
-      addInShard();
-      offerMirrors(found);
+      addInShard(mirrors, size, keys);
     }
 
     private void outside() {
-      var _ = readBatch();
-      for (int pair = 0; pair < sums.pairs(); pair++) {
-        long habit = habits.of(days.before(pair), 0);
-        additions[pair] = sums.isIncoming(pair) ? Habits.atPayee(habit) : habit;
+      var _ = readBatch(whole);
+      for (int pair = 0; pair < whole.pairs(); pair++) {
+        long habit = additions[pair] & ~Habits.ACTIVE;
+        additions[pair] = whole.isIncoming(pair) ? Habits.atPayee(habit) : habit;
       }
-      addInShard();
+      addInShard(whole, whole.pairs(), whole.keys());
     }
 
-    private void offerOwned(int found) {
+    private void addInShard(DaySums sums, int size, long[] keys) {
+      sums.copyLines(size, keys, lines);
+      waiting.addInShard(size, lines, additions);
+    }
+
+    private void offerOwned(DaySums sums, int found) {
       int large = days.keepFrom(links.leastSize(), found);
-      for (int link = 0; link < large; link++) offer(link, -1);
+      for (int link = 0; link < large; link++) offer(sums, link, -1);
     }
 
-    private void offerMirrors(int found) {
+    private void offerMirrors(DaySums sums, int found) {
       int large = days.keepFrom(links.leastSize(), found);
       for (int link = 0; link < large; link++) {
         int payerBank = directory.placeOf(sums.payerBank(days.pair(link)));
-        if (payerBank >= 0) offer(link, payerBank);
+        if (payerBank >= 0) offer(sums, link, payerBank);
       }
     }
 
     /** {@code payerBank} is the place of a mirror's, and else -1. */
-    private void offer(int link, int payerBank) {
+    private void offer(DaySums sums, int link, int payerBank) {
       int pair = days.pair(link);
       int account = sums.account(pair);
       int other = sums.other(pair);

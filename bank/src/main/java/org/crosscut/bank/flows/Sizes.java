@@ -19,6 +19,11 @@ final class Sizes {
     return StrictMath.pow(2, (double) (size - other) / STEPS_A_DOUBLING);
   }
 
+  /** An amount just below all of this size. */
+  static double below(int size) {
+    return 0.999 * ratio(size, of(1));
+  }
+
   /** Of a positive amount. */
   static int of(double amount) {
     int bits = Float.floatToRawIntBits((float) amount);

@@ -1,9 +1,6 @@
 package org.crosscut.bank.flows;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +12,9 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
+import org.crosscut.base.KeyOrder;
 import org.crosscut.base.Parallel;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.flows.FlowLinks;
 import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.wire.SymbolReader;
@@ -35,18 +34,24 @@ final class Submission {
   private static final int SALT = SymbolWriter.ASCENDING_CONTEXTS;
   private static final int CHECK = SALT + 1;
   private static final int GRAIN = 1 << 16;
-  static final int CHECK_MASK = (1 << 24) - 1;
 
-  /** A live link of a list, and whether this bank has the payment that its payer's bank means. */
-  private record Entry(int live, boolean isSame) {}
+  /** The key of an end at another bank. No account's is as high. */
+  private static final long ELSEWHERE = Long.MAX_VALUE;
+
+  static final int CHECK_MASK = (1 << 24) - 1;
 
   private final Pool pool;
   private final Directory directory;
   private final List<Relay> lists;
   private final LongUnaryOperator scrambler;
 
-  /** By list and then by {@link FlowLinks#lane}. */
-  private final List<List<List<Entry>>> lanes;
+  /**
+   * By list and then by {@link FlowLinks#lane}, live links. One is inverted if this bank lacks the
+   * payment that its payer's bank means.
+   */
+  private final List<List<IntArrayList>> lanes;
+
+  private int[] links = {};
 
   Submission(int banks, Directory directory, List<Relay> lists, LongUnaryOperator scrambler) {
     this.pool = lists.getFirst().live().pool();
@@ -55,7 +60,7 @@ final class Submission {
     this.scrambler = scrambler;
     this.lanes =
         lists.stream()
-            .map(_ -> Stream.<List<Entry>>generate(ArrayList::new).limit(2L * banks).toList())
+            .map(_ -> Stream.generate(IntArrayList::new).limit(2L * banks).toList())
             .toList();
   }
 
@@ -68,9 +73,27 @@ final class Submission {
             list -> lists.get(list).choose(list == FlowList.MAIN.ordinal() ? quotas.main() : left));
     peers.swap("flow-chosen", (out, peer) -> tell(out, peer, chosen), this::hear);
     tell(new SymbolWriter(), directory.bank(), chosen);
-    Int2IntMap pseudonyms = pseudonyms();
-    List<FlowLinks> upload = Parallel.map(lists.size(), list -> upload(list, pseudonyms));
+    List<int[]> entries =
+        lanes.stream()
+            .map(ofList -> Tables.join(ofList.stream().map(IntArrayList::toIntArray).toList()))
+            .toList();
+    links = Tables.join(Parallel.map(lists.size(), list -> linksOf(list, entries.get(list))));
+    int[] pseudonyms = pseudonyms();
+    List<FlowLinks> upload =
+        Parallel.map(
+            lists.size(),
+            list -> {
+              int first = entries.stream().limit(list).mapToInt(some -> some.length).sum();
+              return upload(list, entries.get(list), first, pseudonyms);
+            });
     return FlowLinks.encode(upload, directory.bank());
+  }
+
+  private int[] linksOf(int list, int[] entries) {
+    LiveLinks live = lists.get(list).live();
+    int[] found = new int[entries.length];
+    for (int i = 0; i < found.length; i++) found[i] = live.link(entries[i] ^ entries[i] >> 31);
+    return found;
   }
 
   private void tell(SymbolWriter out, int peer, List<BitSet> chosen) {
@@ -83,9 +106,9 @@ final class Submission {
       BitSet isChosen = chosen.get(list);
       int[] places = Indices.where(shared.length, place -> isChosen.get(shared[place]));
       out.putSet(0, places, shared.length);
-      List<Entry> lane = lanes.get(list).get(FlowLinks.lane(peer, false));
+      IntArrayList lane = lanes.get(list).get(FlowLinks.lane(peer, false));
       for (int check : checks(list, shared, places)) out.put(CHECK, check);
-      for (int place : places) lane.add(new Entry(shared[place], true));
+      for (int place : places) lane.add(shared[place]);
       Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
     }
     out.putSet(0, new int[0], sharedOnMain(peer));
@@ -100,11 +123,11 @@ final class Submission {
     long salt = (long) in.get(SALT) << 31 | in.get(SALT);
     for (int list = 0; list < lists.size(); list++) {
       int[] shared = lists.get(list).live().with(peer);
-      List<Entry> lane = lanes.get(list).get(FlowLinks.lane(peer, true));
+      IntArrayList lane = lanes.get(list).get(FlowLinks.lane(peer, true));
       int[] places = in.getSet(0, shared.length);
       int[] checks = checks(list, shared, places);
       for (int i = 0; i < places.length; i++) {
-        lane.add(new Entry(shared[places[i]], in.get(CHECK) == checks[i]));
+        lane.add(in.get(CHECK) == checks[i] ? shared[places[i]] : ~shared[places[i]]);
       }
       Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
     }
@@ -119,72 +142,81 @@ final class Submission {
         .toArray();
   }
 
-  /** Numbers the accounts at this bank's ends, in the order of the round's key. */
-  private Int2IntMap pseudonyms() {
-    BitSet seen = new BitSet();
-    for (int link : links()) {
-      seen.set(pool.account(link));
-      if (pool.isInner(link)) seen.set(pool.other(link));
-    }
-    long[] order = seen.stream().asLongStream().toArray();
+  /**
+   * Numbers the accounts at this bank's ends, in the order of the round's key. For each link it has
+   * the near end's, and then the far end's if that is here too.
+   */
+  private int[] pseudonyms() {
+    long[] keys = new long[2 * links.length];
     Parallel.forRange(
-        order.length,
+        links.length,
         GRAIN,
         (from, to) -> {
-          for (int i = from; i < to; i++)
-            order[i] |= scrambler.applyAsLong(order[i]) << Integer.SIZE;
+          for (int i = from; i < to; i++) {
+            keys[2 * i] = pool.account(links[i]);
+            keys[2 * i + 1] = pool.other(links[i]) | -pool.way(links[i]) >> 31;
+          }
+          for (int i = 2 * from; i < 2 * to; i++) {
+            keys[i] =
+                keys[i] < 0 ? ELSEWHERE : keys[i] | scrambler.applyAsLong(keys[i]) << Integer.SIZE;
+          }
         });
-    LongArrays.radixSort(order);
-    Int2IntMap pseudonyms = new Int2IntOpenHashMap(order.length);
-    for (long keyed : order) pseudonyms.put((int) keyed, pseudonyms.size());
+    int[] order = KeyOrder.sortInPlace(keys);
+    int[] pseudonyms = new int[keys.length];
+    for (int i = 0, next = 0; i < keys.length; i++) {
+      if (i > 0 && keys[i] != keys[i - 1]) next++;
+      pseudonyms[order[i]] = keys[i] == ELSEWHERE ? FlowLinks.NOBODY : next;
+    }
     return pseudonyms;
   }
 
-  private FlowLinks upload(int list, Int2IntMap pseudonyms) {
+  /** {@code first} is where the list's entries begin among the {@link #links}. */
+  private FlowLinks upload(int list, int[] entries, int first, int[] pseudonyms) {
     Relay relay = lists.get(list);
-    List<FlowLinks.Link> links = new ArrayList<>();
-    Int2IntMap placeOfLive = new Int2IntOpenHashMap();
-    for (int lane = 0; lane < lanes.get(list).size(); lane++) {
-      for (Entry entry : lanes.get(list).get(lane)) {
-        int link = relay.live().link(entry.live);
-        int near = entry.isSame ? pseudonyms.get(pool.account(link)) : FlowLinks.NOBODY;
-        int far = pool.isInner(link) ? pseudonyms.get(pool.other(link)) : FlowLinks.NOBODY;
-        boolean isIncoming = pool.isIncoming(link);
-        if (entry.isSame) placeOfLive.put(entry.live, links.size());
-
-        links.add(
-            new FlowLinks.Link(
-                lane,
-                relay.live().weight(entry.live),
-                isIncoming ? far : near,
-                isIncoming ? near : far));
+    FlowLinks upload = FlowLinks.blank(entries.length);
+    int[] placeOfLive = new int[relay.live().size()];
+    BitSet included = new BitSet(placeOfLive.length);
+    for (int lane = 0, place = 0; lane < lanes.get(list).size(); lane++) {
+      boolean isIncoming = lane == FlowLinks.lane(lane / 2, true);
+      for (int end = place + lanes.get(list).get(lane).size(); place < end; place++) {
+        int entry = entries[place];
+        int near = entry < 0 ? FlowLinks.NOBODY : pseudonyms[2 * (first + place)];
+        int far = pseudonyms[2 * (first + place) + 1];
+        upload.lanes()[place] = lane;
+        upload.weights()[place] = relay.live().weight(entry ^ entry >> 31);
+        upload.payers()[place] = isIncoming ? far : near;
+        upload.payees()[place] = isIncoming ? near : far;
+        if (entry < 0) continue;
+        placeOfLive[entry] = place;
+        included.set(entry);
       }
     }
-    return new FlowLinks(links, forest(relay, placeOfLive, links.size()));
+    upload
+        .joints()
+        .addAll(forest(relay.joints().forHub(included), relay.live(), placeOfLive, entries.length));
+    return upload;
   }
 
   /**
    * At each account, the strongest joints that connect its ends. Their ends' order says nothing.
    */
-  private List<FlowLinks.Joint> forest(Relay relay, Int2IntMap placeOfLive, int links) {
-
-    LiveLinks live = relay.live();
-    BitSet included = new BitSet();
-    placeOfLive.keySet().intStream().forEach(included::set);
-    Joints joints = relay.joints().forHub(included);
+  private static List<FlowLinks.Joint> forest(
+      Joints joints, LiveLinks live, int[] placeOfLive, int links) {
     DisjointSets trees = new DisjointSets(2 * links);
-    return Parallel.map(Joints.PARTS, part -> forest(joints, part, live, placeOfLive, trees))
-        .stream()
-        .flatMap(List::stream)
-        .sorted(
-            Comparator.comparingInt(FlowLinks.Joint::first)
-                .thenComparingInt(FlowLinks.Joint::second))
-        .toList();
+    List<FlowLinks.Joint> all =
+        Parallel.map(Joints.PARTS, part -> forest(joints, part, live, placeOfLive, trees)).stream()
+            .flatMap(List::stream)
+            .toList();
+    long[] keys =
+        all.stream()
+            .mapToLong(joint -> (long) joint.first() << Integer.SIZE | joint.second())
+            .toArray();
+    return Arrays.stream(KeyOrder.sortInPlace(keys)).mapToObj(all::get).toList();
   }
 
   /** No end is in two parts, so their trees do not meet. */
   private static List<FlowLinks.Joint> forest(
-      Joints joints, int part, LiveLinks live, Int2IntMap placeOfLive, DisjointSets trees) {
+      Joints joints, int part, LiveLinks live, int[] placeOfLive, DisjointSets trees) {
     record Ranked(int strength, int oneEnd, int otherEnd, int score, boolean isPassedOn) {}
     List<FlowLinks.Joint> kept = new ArrayList<>();
     List<Ranked> all = new ArrayList<>();
@@ -194,8 +226,8 @@ final class Submission {
             all.add(
                 new Ranked(
                     FlowLinks.strength(score, live.weight(one / 2), live.weight(other / 2)),
-                    2 * placeOfLive.get(one / 2) + one % 2,
-                    2 * placeOfLive.get(other / 2) + other % 2,
+                    2 * placeOfLive[one / 2] + one % 2,
+                    2 * placeOfLive[other / 2] + other % 2,
                     score,
                     isPassedOn)));
     all.sort(Comparator.comparingInt(ranked -> -ranked.strength));
@@ -214,11 +246,6 @@ final class Submission {
 
   /** By their places in the upload, the links' numbers in the pool. */
   int[] links() {
-    IntArrayList links = new IntArrayList();
-    for (int list = 0; list < lists.size(); list++) {
-      LiveLinks live = lists.get(list).live();
-      lanes.get(list).forEach(lane -> lane.forEach(entry -> links.add(live.link(entry.live))));
-    }
-    return links.toIntArray();
+    return links;
   }
 }

@@ -1,18 +1,14 @@
 package org.crosscut.bank.round;
 
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.crosscut.bank.flows.FlowSearch;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.Shares;
 import org.crosscut.base.Progress;
-import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.flows.Parcels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public record BankRound(
     RoundSpec spec, int bank, Brief brief, Courier courier, Voters voters, Progress progress) {
   private static final String RESULT = "result";
-  private static final int PIECE_BYTES = 1 << 20;
 
   public BankRound {
     spec.checkRunnable();
@@ -51,7 +46,8 @@ public record BankRound(
     expectFlows();
     try (FlowSearch flows = searchFlows()) {
       String flowFile = flows.await();
-      return BankResult.decode(hearResult()).withFlows(flowFile);
+      byte[] result = Parcels.receive(courier, new int[] {Courier.HOME}, RESULT).getFirst();
+      return BankResult.decode(result).withFlows(flowFile);
     }
   }
 
@@ -70,27 +66,12 @@ public record BankRound(
       range.upload(false);
       var _ =
           range.step(share -> {
-            range.conclude(share).ifPresent(result -> tellResult(result.encode()));
+            range
+                .conclude(share)
+                .ifPresent(result -> Parcels.send(courier, Courier.HOME, RESULT, result.encode()));
             return true;
           });
     }
-  }
-
-  /** Its length, and then its pieces. */
-  private void tellResult(byte[] result) {
-    courier.send(Courier.HOME, RESULT, new ByteWriter().writeVarInt(result.length).toArray());
-    for (int from = 0; from < result.length; from += PIECE_BYTES) {
-      byte[] piece = Arrays.copyOfRange(result, from, Math.min(result.length, from + PIECE_BYTES));
-      courier.send(Courier.HOME, RESULT + "#" + from / PIECE_BYTES, piece);
-    }
-  }
-
-  private byte[] hearResult() {
-    int length = new ByteReader(courier.receive(Courier.HOME, RESULT)).readVarInt();
-    return Packed.join(
-        IntStream.range(0, Math.ceilDiv(length, PIECE_BYTES))
-            .mapToObj(piece -> courier.receive(Courier.HOME, RESULT + "#" + piece))
-            .toArray(byte[][]::new));
   }
 
   private FlowSearch searchFlows() {

@@ -2,7 +2,6 @@ package org.crosscut.bank.flows;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +20,7 @@ class HabitsTest {
         int side = random.nextInt(2);
         int amount = 1 + random.nextInt(largest[side]);
         long habit = habits.of(amount, amount);
-        habits.add(1, new int[1], new long[] {side == 0 ? habit : Habits.atPayee(habit)});
+        habits.add(0, 1, new int[1], new long[] {side == 0 ? habit : Habits.atPayee(habit)});
         sums[side] = Math.min(MOST_SUM, sums[side] + amount + 1);
       }
       assertEquals(pairs > 0, habits.isActive(0));
@@ -31,46 +30,6 @@ class HabitsTest {
         assertEquals(kind, habits.kind(0, side == 1));
       }
     }
-  }
-
-  @Test
-  void joiningAdditionsOrLeavingThemOutChangesNoHabit() {
-    Random random = new Random(2);
-    int count = 300;
-    Habits plain = new Habits(count, 16);
-    Habits joined = new Habits(count, 16);
-    Habits sifted = new Habits(count, 16);
-    int[] isActive = new int[count / Integer.SIZE + 1];
-    for (int batch = 0; batch < 20; batch++) {
-      int[] accounts = new int[random.nextInt(100)];
-      long[] additions = new long[accounts.length];
-      for (int i = 0; i < accounts.length; i++) {
-        accounts[i] = i > 0 && random.nextBoolean() ? accounts[i - 1] : random.nextInt(count);
-        double before = random.nextInt(3) == 0 ? 1 << random.nextInt(26) : 0;
-        long habit = plain.of(before, random.nextInt(2));
-        additions[i] = random.nextBoolean() ? habit : Habits.atPayee(habit);
-      }
-      plain.add(accounts.length, accounts, additions);
-      int[] some = accounts.clone();
-      long[] sums = additions.clone();
-      joined.add(Habits.joinRunsInPlace(some.length, some, sums), some, sums);
-      sifted.add(
-          Habits.keepNewsInPlace(accounts.length, accounts, additions, isActive),
-          accounts,
-          additions);
-    }
-    for (int account = 0; account < count; account++) {
-      assertEquals(describe(plain, account), describe(joined, account));
-      assertEquals(describe(plain, account), describe(sifted, account));
-    }
-  }
-
-  private static List<Object> describe(Habits habits, int account) {
-    return List.of(
-        habits.isActive(account),
-        habits.turnover(account),
-        habits.kind(account, false),
-        habits.kind(account, true));
   }
 
   private static int doublings(long count) {

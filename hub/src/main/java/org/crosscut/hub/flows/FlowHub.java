@@ -41,9 +41,6 @@ public final class FlowHub implements AutoCloseable {
   private static final int FEWEST_PLACES = 200;
   private static final int MOST_PLACES = 1 << 15;
 
-  /** Decoded links are objects, which take several times the heap of their graph. */
-  private static final int BANKS_AT_ONCE = 3;
-
   private final Aside<FlowTable> work;
 
   /** Starts it. Every rank may call this. */
@@ -122,25 +119,12 @@ public final class FlowHub implements AutoCloseable {
     }
 
     private List<LinkGraph> receiveLinks(int[] searching) {
-      List<LinkGraph> graphs =
-          Stream.generate(LinkGraph::new).limit(FlowList.SHARED.size()).toList();
-      List<byte[]> uploads = Parcels.receive(courier, searching, FlowLinks.TOPIC);
-      for (int from = 0; from < searching.length; from += BANKS_AT_ONCE) {
-        int first = from;
-        List<List<FlowLinks>> some =
-            Parallel.map(
-                Math.min(BANKS_AT_ONCE, searching.length - first),
-                i -> FlowLinks.decode(uploads.get(first + i), searching[first + i]));
-        Parallel.forEach(
-            graphs.size(),
-            list -> {
-              for (int i = 0; i < some.size(); i++) {
-                int place = some.get(i).stream().limit(list).mapToInt(l -> l.links().size()).sum();
-                graphs.get(list).add(searching[first + i], some.get(i).get(list), place);
-              }
-            });
-      }
-      return graphs;
+      List<byte[]> sent = Parcels.receive(courier, searching, FlowLinks.TOPIC);
+      List<LinkGraph.Upload> uploads =
+          Parallel.map(
+              searching.length,
+              i -> new LinkGraph.Upload(searching[i], FlowLinks.decode(sent.get(i), searching[i])));
+      return Parallel.map(FlowList.SHARED.size(), list -> new LinkGraph(banks, uploads, list));
     }
 
     /** Lists the best groups that no earlier list has. Loops and banks lift a group only so far. */

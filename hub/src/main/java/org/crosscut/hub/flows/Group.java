@@ -42,8 +42,7 @@ final class Group {
     this.passing = passing;
 
     for (int link : links) {
-      pairs.putIfAbsent(
-          new Pair(add(graph.payers.getLong(link)), add(graph.payees.getLong(link))), link);
+      pairs.putIfAbsent(new Pair(add(graph.payers[link]), add(graph.payees[link])), link);
     }
     this.points =
         sum
@@ -107,10 +106,9 @@ final class Group {
   }
 
   private int placeAt(int bank, int link) {
-    if (LinkGraph.bankOf(graph.payers.getLong(link)) == bank)
-      return graph.placesAtPayer.getInt(link);
-    return LinkGraph.bankOf(graph.payees.getLong(link)) == bank
-        ? graph.placesAtPayee.getInt(link)
+    if (LinkGraph.bankOf(graph.payers[link]) == bank) return graph.placesAtPayer[link];
+    return LinkGraph.bankOf(graph.payees[link]) == bank
+        ? graph.placesAtPayee[link]
         : FlowPictures.FOREIGN;
   }
 }

@@ -4,20 +4,19 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.crosscut.base.Indices;
+import org.crosscut.base.KeyOrder;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.flows.FlowLinks;
 import org.crosscut.protocol.outcome.Flow;
@@ -42,7 +41,7 @@ final class Trees {
   private final int[] looks;
 
   /** By account, a link that it pays; and by link, the next with the same payer. */
-  private final Long2IntMap firstPaid;
+  private final int[] firstPaid;
 
   private final int[] nextPaid;
 
@@ -57,15 +56,18 @@ final class Trees {
   /** By link, its weight with that of the branches that it keeps. */
   private final int[] points;
 
+  /** A link alone is no flow. */
+  private final BitSet hasBranch = new BitSet();
+
   Trees(LinkGraph graph) {
     this.graph = graph;
     this.looks = graph.looks();
     this.firstHalf = new int[graph.size()];
-    this.nextHalf = new int[2 * graph.scores.size()];
+    this.nextHalf = new int[2 * graph.scores.length];
     this.upward = new int[graph.size()];
-    this.points = graph.weights.toIntArray();
+    this.points = graph.weights.clone();
     this.nextPaid = new int[graph.size()];
-    this.firstPaid = new Long2IntOpenHashMap(graph.size());
+    this.firstPaid = new int[graph.accounts()];
     Arrays.fill(firstHalf, NONE);
     Arrays.fill(upward, NONE);
     List<Runnable> tasks = List.of(this::grow, this::listByPayer);
@@ -73,31 +75,32 @@ final class Trees {
   }
 
   private void grow() {
-    span();
-    prune(hang(), POINTS_A_GROUP);
+    prune(hang(span()), POINTS_A_GROUP);
   }
 
   private void listByPayer() {
-    firstPaid.defaultReturnValue(NONE);
+    Arrays.fill(firstPaid, NONE);
     for (int link = 0; link < nextPaid.length; link++) {
-      nextPaid[link] = firstPaid.put(graph.payers.getLong(link), link);
+      if (graph.payers[link] == LinkGraph.NOBODY) continue;
+      int payer = graph.numberOf(graph.payers[link]);
+      nextPaid[link] = firstPaid[payer];
+      firstPaid[payer] = link;
     }
   }
 
-  /** Joint j has the halves 2j, at its first link, and 2j + 1. */
   private int linkAt(int half) {
-    return (half % 2 == 0 ? graph.firsts : graph.seconds).getInt(half / 2);
+    return graph.linkAt[half];
   }
 
-  private void span() {
+  /** Returns the trees. */
+  private DisjointSets span() {
     DisjointSets trees = new DisjointSets(graph.size());
+
     IntUnaryOperator strength =
-        j ->
-            FlowLinks.strength(
-                graph.scores.getInt(j), points[linkAt(2 * j)], points[linkAt(2 * j + 1)]);
+        j -> FlowLinks.strength(graph.scores[j], points[linkAt(2 * j)], points[linkAt(2 * j + 1)]);
     int[] order =
         descending(
-            graph.scores.size(), strength, j -> looks[linkAt(2 * j)] + looks[linkAt(2 * j + 1)]);
+            graph.scores.length, strength, j -> looks[linkAt(2 * j)] + looks[linkAt(2 * j + 1)]);
     // Looked up beforehand, since the unions must wait for each miss of the cache in turn.
     int[] ends = new int[2 * order.length];
     Parallel.forRange(
@@ -118,14 +121,30 @@ final class Trees {
         firstHalf[ends[2 * i + side]] = half;
       }
     }
+    return trees;
   }
 
-  /** Returns the links, each after the one that it hangs from. */
-  private IntArrayList hang() {
-    IntArrayList order = new IntArrayList(graph.size());
-    for (int root : descending(graph.size(), link -> points[link], link -> looks[link])) {
-      if (upward[root] != NONE) continue;
-      order.add(root);
+  /** Returns the links that have joints, each after the one that it hangs from. */
+  private IntArrayList hang(DisjointSets trees) {
+    int[] joined = Indices.where(graph.size(), link -> firstHalf[link] != NONE);
+    int[] lowest = new int[joined.length];
+    Parallel.forRange(
+        joined.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) lowest[i] = trees.find(joined[i]);
+        });
+    // By a tree's lowest link, which comes first.
+    int[] heaviest = new int[graph.size()];
+    for (int i = 0; i < joined.length; i++) {
+      int link = joined[i];
+      if (link == lowest[i] || rank(link) < rank(heaviest[lowest[i]])) heaviest[lowest[i]] = link;
+    }
+    IntArrayList order = new IntArrayList(joined.length);
+    for (int i = 0; i < joined.length; i++) {
+      if (joined[i] != lowest[i]) continue;
+      order.add(heaviest[joined[i]]);
+
       for (int next = order.size() - 1; next < order.size(); next++) {
         int link = order.getInt(next);
         for (int half = firstHalf[link]; half != NONE; half = nextHalf[half]) {
@@ -138,6 +157,15 @@ final class Trees {
     return order;
   }
 
+  private long rank(int link) {
+    return rank(points[link], looks[link]);
+  }
+
+  /** It is lower for a higher key. */
+  private static long rank(int key, int tie) {
+    return ((long) -key << Integer.SIZE) + tie;
+  }
+
   /** Finds the cuts that leave the highest sum over all groups, each less its cost. */
   private void prune(IntArrayList order, int groupCost) {
     // By link, the best sum below it if it is in a group that is paid for, and if it is in none.
@@ -147,12 +175,13 @@ final class Trees {
       int link = order.popInt();
       if (upward[link] == NONE) continue;
       int parent = linkAt(upward[link] ^ 1);
-      int joint = graph.scores.getInt(upward[link] / 2);
+      int joint = graph.scores[upward[link] / 2];
       int alone = Math.max(without[link], within[link] - groupCost);
       within[parent] += Math.max(alone, within[link] + joint);
       without[parent] += alone;
       if (within[link] + joint > alone) {
         points[parent] += points[link] + joint;
+        hasBranch.set(parent);
       } else {
         upward[link] = NONE;
       }
@@ -166,7 +195,7 @@ final class Trees {
   List<Group> best(int most, int among, Predicate<Group> isWanted) {
     // Groups are many small objects, so the best are made a second time.
     record Scored(int root, int points) {}
-    int[] roots = Indices.where(graph.size(), link -> upward[link] == NONE && graph.isWhole(link));
+    int[] roots = Indices.where(graph.size(), link -> upward[link] == NONE && hasBranch.get(link));
     int[] order = descending(roots.length, i -> points[roots[i]], i -> looks[roots[i]]);
     List<Scored> found = new ArrayList<>();
     for (int from = 0; from < order.length && found.size() < among; from += GROUPS_AT_ONCE) {
@@ -199,9 +228,9 @@ final class Trees {
         int below = linkAt(half ^ 1);
         if (upward[below] != (half ^ 1)) continue;
         links.add(below);
-        if (graph.passedOn.get(half / 2)) {
-          long payee = graph.payees.getLong(link);
-          passing.add(payee == graph.payers.getLong(below) ? payee : graph.payers.getLong(link));
+        if (graph.isPassedOn[half / 2]) {
+          long payee = graph.payees[link];
+          passing.add(payee == graph.payers[below] ? payee : graph.payers[link]);
         }
       }
     }
@@ -215,14 +244,14 @@ final class Trees {
   private IntList withChords(IntList links) {
     LongSet accounts = new LongLinkedOpenHashSet();
     for (int link : links) {
-      accounts.add(graph.payers.getLong(link));
-      accounts.add(graph.payees.getLong(link));
+      accounts.add(graph.payers[link]);
+      accounts.add(graph.payees[link]);
     }
     IntSet all = new IntLinkedOpenHashSet(links);
     for (long payer : accounts) {
-      int link = firstPaid.get(payer);
+      int link = firstPaid[graph.numberOf(payer)];
       for (int left = Flow.MOST_ACCOUNTS; link != NONE && left > 0; link = nextPaid[link], left--) {
-        if (accounts.contains(graph.payees.getLong(link))) all.add(link);
+        if (accounts.contains(graph.payees[link])) all.add(link);
       }
     }
     return new IntArrayList(all);
@@ -230,17 +259,15 @@ final class Trees {
 
   private static int[] descending(int count, IntUnaryOperator key, IntUnaryOperator tie) {
     long[] keys = new long[count];
-    long[] order = new long[count];
+
     Parallel.forRange(
         count,
         GRAIN,
         (from, to) -> {
           for (int i = from; i < to; i++) {
-            keys[i] = ((long) -key.applyAsInt(i) << Integer.SIZE) + tie.applyAsInt(i);
-            order[i] = i;
+            keys[i] = rank(key.applyAsInt(i), tie.applyAsInt(i));
           }
         });
-    LongArrays.radixSort(keys, order);
-    return Arrays.stream(order).mapToInt(i -> (int) i).toArray();
+    return KeyOrder.sortInPlace(keys);
   }
 }

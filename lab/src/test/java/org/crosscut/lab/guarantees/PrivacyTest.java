@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -252,7 +253,14 @@ class PrivacyTest {
         capture("hub").stream().filter(entry -> entry.topic().startsWith(FlowLinks.TOPIC)).toList();
     assertFalse(uploads.isEmpty());
     for (Capture.Entry upload : uploads) {
-      String decoded = FlowLinks.decode(upload.body(), upload.site()).toString();
+      String decoded =
+          FlowLinks.decode(upload.body(), upload.site()).stream()
+              .map(list ->
+                  Arrays.deepToString(
+                          new int[][] {list.lanes(), list.weights(), list.payers(), list.payees()})
+                      + list.joints())
+              .toList()
+              .toString();
       assertFalse(Pattern.compile("\\d{3}").matcher(decoded).find(), decoded);
     }
   }

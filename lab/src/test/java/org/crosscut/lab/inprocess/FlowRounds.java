@@ -119,8 +119,8 @@ abstract class FlowRounds extends Rounds {
     return links.messages().stream()
         .filter(message -> message.kind().equals(FlowLinks.TOPIC))
         .flatMap(message -> FlowLinks.decode(message.body(), message.from()).stream())
-        .flatMap(list -> list.links().stream())
-        .filter(link -> link.payer() != FlowLinks.NOBODY)
+        .flatMapToInt(list -> IntStream.of(list.payers()))
+        .filter(payer -> payer != FlowLinks.NOBODY)
         .count();
   }
 

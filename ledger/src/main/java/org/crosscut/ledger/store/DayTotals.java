@@ -11,7 +11,7 @@ import org.crosscut.base.Hoist;
  */
 public final class DayTotals {
   /** With a dozen runs and 100 bytes a sum, a batch then stays in a core's own cache. */
-  private static final int SUMS_A_RUN = 1 << 9;
+  private static final int SUMS_A_RUN = 1 << 10;
 
   private final Decimal part = new Decimal();
   private Totals read = new Totals(0);
@@ -20,7 +20,9 @@ public final class DayTotals {
   // The keys and places of what was read, by key. Those from "done" on wait for the other runs.
   private long[] sorted = {};
   private int[] order = {};
+  private int listed;
   private int done;
+  private double[] amounts = {};
   private boolean hasVoids;
 
   // By key, and then by total. While the runs are merged, these are scratch space.
@@ -30,14 +32,46 @@ public final class DayTotals {
   private int[] keyOf = {};
   private int[] numbers = {};
 
+  /**
+   * Sums as they were read, in no order. One key and number may have several. The arrays are lent.
+   *
+   * @param end keys from this on may have more sums to come, and are then shown again
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Loose(int size, long[] keys, int[] numbers, double[] amounts, long end) {}
+
+  /** Spares the sorting of sums that need none. */
+  public interface Sieve {
+    Sieve NONE =
+        (sums, kept) -> {
+          for (int place = 0; place < sums.size; place++) kept[place] = place;
+          return sums.size;
+        };
+
+    /**
+     * Lists the places to be totalled, ascending, and returns their number. It must list all of a
+     * key's or none, and all from the {@link Loose#end} on.
+     */
+    int keep(Loose sums, int[] kept);
+  }
+
   /** Takes the cursor's next keys, and returns how many they are; 0 at its end. */
   public int next(Sums sums) {
+    return next(sums, Sieve.NONE);
+  }
+
+  /** The same, of those that the sieve keeps. */
+  public int next(Sums sums, Sieve sieve) {
     int size = 0;
     while (size == 0 && !sums.isFinished()) {
       keepWaiting();
       sums.drainSome(SUMS_A_RUN, read);
+      if (sorted.length <= read.size) grow(read.size + read.size / 2 + 1);
+      read.copyAmounts(amounts);
+      listed =
+          sieve.keep(new Loose(read.size, read.keys, read.numbers, amounts, sums.nextKey()), order);
       sort();
-      done = read.size;
+      done = listed;
       while (done > 0 && sorted[done - 1] >= sums.nextKey()) done--;
       size = index();
     }
@@ -49,24 +83,24 @@ public final class DayTotals {
     read = spare;
     spare = old;
     read.clear();
-    for (int i = done; i < old.size; i++) {
+    for (int i = done; i < listed; i++) {
       int place = order[i];
       read.add(sorted[i], old.numbers[place], old.amount(place), old.tally(place));
     }
   }
 
   private void sort() {
-    int size = read.size;
-    if (sorted.length <= size) grow(size + size / 2 + 1);
-    long[] key = read.keys;
+    int size = listed;
+    long[] all = read.keys;
+    long[] key = sorted;
     int[] place = order;
-    System.arraycopy(key, 0, sorted, 0, size);
+    Hoist.arrays(all, key, place);
+    for (int i = 0; i < size; i++) key[i] = all[place[i]];
     IntArrayList bounds = IntArrayList.of(0);
-    place[0] = 0;
     for (int i = 1; i < size; i++) {
-      place[i] = i;
       if (key[i] < key[i - 1]) bounds.add(i);
     }
+
     bounds.add(size);
     // Runs differ widely in length, so the shortest neighbours go first.
     while (bounds.size() > 2) {
@@ -82,6 +116,7 @@ public final class DayTotals {
 
   private void grow(int room) {
     sorted = new long[room];
+    amounts = new double[room];
     order = new int[room];
     keys = new long[room];
     starts = new int[room];
@@ -164,6 +199,7 @@ public final class DayTotals {
       part.set(read.amount(place));
       part.add(amount(at));
       read.store(places[at], part, read.tally(place) + tally(at));
+      amounts[places[at]] = part.doubleValue();
       hasVoids |= tally(at) == 0;
       return totals;
     }
@@ -220,16 +256,9 @@ public final class DayTotals {
   /** Gives so many totals' {@linkplain Decimal#doubleValue amounts}. */
   public void copyAmounts(int totals, double[] into) {
     int[] place = places;
-    long[] units = read.units;
-    long[] notes = read.notes;
-    Hoist.arrays(place, units, notes, into);
-    for (int i = 0; i < totals; i++) {
-      byte scale = (byte) notes[place[i]];
-      into[i] =
-          scale == Totals.WIDE
-              ? amount(i).doubleValue()
-              : Decimal.doubleValue(units[place[i]], scale);
-    }
+    double[] all = amounts;
+    Hoist.arrays(place, all, into);
+    for (int i = 0; i < totals; i++) into[i] = all[place[i]];
   }
 
   /** Overwritten by the next call. */

@@ -254,18 +254,21 @@ public final class Run {
       Hoist.arrays(bytes, keys, units, notes, numbers);
       int done = in.position();
       long lastKey = key;
+      int lastBin = bin;
+      BinMap numberOfBin = map;
       for (int stop = Math.min(limit, bytes.length - LONGEST_SHORT_SUM_BYTES);
           done < stop && size < room; ) {
         long word = (long) Packed.LONGS.get(bytes, done);
         long nextKey = lastKey + (ByteReader.varValue(word) >>> 1);
         int at = done + ByteReader.varLength(word);
         if (nextKey >= end || at - done > Long.BYTES) break;
-        int binChange = 0;
-        if ((word & 1) != 0) {
-          word = (long) Packed.LONGS.get(bytes, at);
-          binChange = (int) ByteReader.signed(ByteReader.varValue(word));
-          at += ByteReader.varLength(word);
-        }
+        // Whether the bin changes is a coin toss, so that is arithmetic, for up to two bytes.
+        int isChanged = (int) word & 1;
+        int change = (int) Packed.INTS.get(bytes, at) & -isChanged;
+        int isLong = change >>> 7 & 1;
+        if ((change >>> 15 & isLong) != 0) break;
+        at += isChanged + isLong;
+
         int head = bytes[at++];
         word = (long) Packed.LONGS.get(bytes, at);
         if ((head & Decimal.WIDE_BIT) != 0 || ByteReader.varLength(word) > Long.BYTES) break;
@@ -278,20 +281,20 @@ public final class Run {
           itsTally = ByteReader.signed(ByteReader.varValue(word));
           at += ByteReader.varLength(word);
         }
-        if (binChange != 0) {
-          bin += binChange;
-          number = map.numberOf(bin);
-        }
+        lastBin += (int) ByteReader.signed(change & 0x7f | change >>> 1 & 0x3f80 & -isLong);
+        int itsNumber = numberOfBin.numberOf(lastBin);
         keys[size] = nextKey;
         units[size] = value;
-        numbers[size] = number;
+        numbers[size] = itsNumber;
         notes[size] = Totals.note(itsTally, Decimal.scaleOf(head));
-        size += number == BinMap.LEFT_OUT ? 0 : stride;
+        size += itsNumber == BinMap.LEFT_OUT ? 0 : stride;
         lastKey = nextKey;
         done = at;
       }
       in.skip(done - in.position());
       key = lastKey;
+      bin = lastBin;
+      number = map.numberOf(bin);
       return size;
     }
 

@@ -105,12 +105,17 @@ public final class Totals {
   /** Gives each place's major, minor and {@linkplain Decimal#doubleValue amount}. */
   public void copy(int[] major, int[] minor, int first, double[] amounts) {
     long[] key = keys;
-    long[] unit = units;
-    long[] note = notes;
     Hoist.arrays(key, major, minor);
     int count = size;
     for (int place = 0; place < count; place++) major[first + place] = Run.major(key[place]);
     for (int place = 0; place < count; place++) minor[first + place] = Run.minor(key[place]);
+    copyAmounts(amounts);
+  }
+
+  void copyAmounts(double[] amounts) {
+    long[] unit = units;
+    long[] note = notes;
+    int count = size;
     Hoist.arrays(unit, note, amounts);
     if (count > 0 && hasOneScale(count, note)) {
       Decimal.doubleValues(count, unit, (byte) note[0], amounts);

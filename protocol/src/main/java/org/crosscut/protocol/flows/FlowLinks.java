@@ -17,10 +17,15 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * Joint  = firstGap second score:signed isPassedOn
  * </pre>
  *
- * @param links by ascending {@link Link#lane}
+ * <p>The arrays are by link.
+ *
+ * @param lanes ascend. Each is twice the other end's bank, plus one if that is another bank and
+ *     pays.
  * @param joints by ascending first link
  */
-public record FlowLinks(List<Link> links, List<Joint> joints) {
+@SuppressWarnings("ArrayRecordComponent")
+public record FlowLinks(
+    int[] lanes, int[] weights, int[] payers, int[] payees, List<Joint> joints) {
   public static final String TOPIC = "flow-links";
 
   /** In place of a pseudonym: the account is another bank's, or this bank denies the link. */
@@ -36,10 +41,15 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
   private static final int SCORE = 7;
   private static final int PASSED_ON = 8;
 
-  /**
-   * @param lane twice the other end's bank, plus one if that is another bank and pays
-   */
-  public record Link(int lane, int weight, int payer, int payee) {}
+  /** With room for so many links, and no joint yet. */
+  public static FlowLinks blank(int links) {
+    return new FlowLinks(
+        new int[links], new int[links], new int[links], new int[links], new ArrayList<>());
+  }
+
+  public int size() {
+    return lanes.length;
+  }
 
   /**
    * Of two links, by their places.
@@ -63,21 +73,21 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
   public static byte[] encode(List<FlowLinks> byList, int bank) {
     SymbolWriter out = new SymbolWriter();
     byList.forEach(links -> links.write(out, bank));
-    new FlowLinks(List.of(), List.of()).write(out, bank);
+    blank(0).write(out, bank);
     return out.seal(TOPIC, 1);
   }
 
   private void write(SymbolWriter out, int bank) {
-    out.put(COUNT, links.size());
-    int lane = 0;
-    for (Link link : links) {
-      out.put(LANE, link.lane - lane);
-      lane = link.lane;
-      out.putSigned(WEIGHT, link.weight);
+    out.put(COUNT, size());
+    for (int link = 0, lane = 0; link < size(); link++) {
+      out.put(LANE, lanes[link] - lane);
+      lane = lanes[link];
+      out.putSigned(WEIGHT, weights[link]);
       out.put(UNUSED, 0);
-      if (hasPayer(lane)) out.put(ACCOUNT, link.payer);
-      if (hasPayee(lane, bank)) out.put(ACCOUNT, link.payee + 1);
+      if (hasPayer(lane)) out.put(ACCOUNT, payers[link]);
+      if (hasPayee(lane, bank)) out.put(ACCOUNT, payees[link] + 1);
     }
+
     out.put(COUNT, joints.size());
     int first = 0;
     for (Joint joint : joints) {
@@ -99,29 +109,22 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
   }
 
   private static FlowLinks read(SymbolReader in, int bank) {
-    List<Link> links = new ArrayList<>();
-    for (int left = in.getCount(COUNT), lane = 0; left > 0; left--) {
+    FlowLinks all = blank(in.getCount(COUNT));
+    for (int link = 0, lane = 0; link < all.size(); link++) {
       lane += in.get(LANE);
-      int weight = in.getSigned(WEIGHT);
+      all.lanes[link] = lane;
+      all.weights[link] = in.getSigned(WEIGHT);
       var _ = in.get(UNUSED);
-      links.add(
-          new Link(
-              lane,
-              weight,
-              hasPayer(lane) ? in.get(ACCOUNT) : NOBODY,
-              hasPayee(lane, bank) ? in.get(ACCOUNT) - 1 : NOBODY));
+      all.payers[link] = hasPayer(lane) ? in.get(ACCOUNT) : NOBODY;
+      all.payees[link] = hasPayee(lane, bank) ? in.get(ACCOUNT) - 1 : NOBODY;
     }
-    List<Joint> joints = new ArrayList<>();
     for (int left = in.get(COUNT), first = 0; left > 0; left--) {
-      first += in.getBelow(FIRST, links.size() - first);
-      joints.add(
+      first += in.getBelow(FIRST, all.size() - first);
+      all.joints.add(
           new Joint(
-              first,
-              in.getBelow(SECOND, links.size()),
-              in.getSigned(SCORE),
-              in.get(PASSED_ON) == 1));
+              first, in.getBelow(SECOND, all.size()), in.getSigned(SCORE), in.get(PASSED_ON) == 1));
     }
-    return new FlowLinks(links, joints);
+    return all;
   }
 
   private static boolean hasPayer(int lane) {
