@@ -40,6 +40,11 @@ public interface Team {
 
   int size();
 
+  /** The rank that has one of some numbered parts of the work. All ranks give the same answer. */
+  default int hostOf(int part) {
+    return part % size();
+  }
+
   /** The same at every rank, also one that is run again, and unlike an earlier team's. */
   default long id() {
     return 0;
@@ -74,7 +79,7 @@ public interface Team {
   void send(int rank, byte[] message);
 
   /**
-   * Waits for one other rank's next message.
+   * Waits for one other rank's next message. Other threads may send meanwhile.
    *
    * @throws Aborted as {@link #exchange} does
    */

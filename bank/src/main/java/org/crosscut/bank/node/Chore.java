@@ -50,7 +50,7 @@ record Chore(
   }
 
   private boolean layOut(LedgerSource source) throws IOException {
-    List<byte[]> files = Layout.make(source).encode();
+    List<byte[]> files = Layout.make(source, Layout.USUAL_DISTRICTS).encode();
     for (int file = 0; file < files.size(); file++) {
       Files.write(Path.of(folder, Integer.toString(file)), files.get(file));
     }

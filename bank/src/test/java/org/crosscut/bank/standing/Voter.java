@@ -122,7 +122,7 @@ final class Voter implements AutoCloseable {
 
   Layout makeLayout() {
     try (Pin pin = ledger.pin(windowDays)) {
-      return Layout.make(source(pin.settled(), Weighting.AMOUNT));
+      return Layout.make(source(pin.settled(), Weighting.AMOUNT), 2);
     }
   }
 

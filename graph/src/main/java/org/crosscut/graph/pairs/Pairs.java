@@ -23,12 +23,12 @@ import org.crosscut.bsp.Team;
  * of its tile, so no result depends on threads or ranks:
  *
  * {@snippet :
- * float[] degree = new float[pairs.vertices()];
+ * int[] length = new int[pairs.vertices()];
  * pairs.pass(tile -> {
- *   while (tile.next()) {
- *     tile.addAtEnds(tile.weight, tile.weight, degree);
+ *   while (tile.next(Tile.GHOSTS)) {
+ *     for (int i = 0; i < tile.size(); i++) length[tile.near[i]]++;
  *   }
- * }, Shared.of(degree));
+ * }, Shared.of(length));
  * }
  */
 public final class Pairs implements AutoCloseable {

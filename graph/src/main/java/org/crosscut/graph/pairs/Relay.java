@@ -1,89 +1,146 @@
 package org.crosscut.graph.pairs;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.crosscut.base.Parallel;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Aside;
+import org.crosscut.base.Thrown;
 import org.crosscut.bsp.Team;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Carries what one pass makes of each tile to the other ranks, while the pass goes on. Tiles leave
- * in the order in which they were begun, so no message depends on the threads.
+ * Carries what one pass makes of each tile to the other ranks, and puts theirs in, while the pass
+ * goes on. One thread sends and one receives, so those that compute never wait for a connection.
  *
  * <pre>
- * Message = tile:u32 Part{arrays} result
- * Part    = length:u32 byte{length}
+ * Message = (tile:i32 {@link Shared Part}{arrays} length:i32 result:byte{length})+
  * </pre>
  */
-final class Relay {
+final class Relay implements AutoCloseable {
+  /** Smaller results wait for others, since each message costs several calls between processes. */
+  private static final int MESSAGE_BYTES = 1 << 18;
+
   private final Tiles tiles;
   private final Team team;
-  private final int[] mine;
   private final Shared[] written;
   private final byte[][] results;
-  private final Map<Integer, byte[]> waiting = new HashMap<>();
-  private int sent;
+  private final BlockingQueue<Integer> done = new LinkedBlockingQueue<>();
+  private final List<Aside<Boolean>> threads = new ArrayList<>();
+  private volatile @Nullable RuntimeException failure;
 
-  Relay(Tiles tiles, int[] mine, Shared[] written) {
+  Relay(Tiles tiles, Shared[] written) {
     this.tiles = tiles;
     this.team = tiles.team();
-    this.mine = mine;
     this.written = written;
     this.results = new byte[tiles.count()][];
-  }
-
-  /** Any thread may call it. */
-  void done(int tile, byte[] result) {
-    results[tile] = result;
     if (team.size() == 1) return;
-    List<MemorySegment> parts =
-        Arrays.stream(written)
-            .map(some -> some.isWritten().test(tile) ? some.part(tiles, tile) : MemorySegment.NULL)
-            .toList();
-    long bytes = parts.stream().mapToLong(part -> Integer.BYTES + part.byteSize()).sum();
-    ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(Integer.BYTES + bytes + result.length));
-    out.putInt(tile);
-    for (MemorySegment part : parts) {
-      take(out.putInt((int) part.byteSize()), part.byteSize()).copyFrom(part);
-    }
-    sendInTurn(tile, out.put(result).array());
+    start("relay in", this::receive);
+    start("relay out", this::send);
   }
 
-  private static MemorySegment take(ByteBuffer buffer, long bytes) {
-    MemorySegment next = MemorySegment.ofBuffer(buffer).asSlice(0, bytes);
-    buffer.position(buffer.position() + (int) bytes);
-    return next;
+  private void start(String name, Runnable work) {
+    threads.add(
+        new Aside<>(
+            name,
+            () -> {
+              try {
+                work.run();
+                return true;
+              } catch (RuntimeException e) {
+                failure = e;
+                throw e;
+              }
+            }));
   }
 
-  private synchronized void sendInTurn(int tile, byte[] message) {
-    waiting.put(tile, message);
-    for (byte[] next; sent < mine.length && (next = waiting.remove(mine[sent])) != null; sent++) {
-      for (int rank = 0; rank < team.size(); rank++) {
-        if (rank != team.rank()) team.send(rank, next);
-      }
-    }
+  /** Any thread may call it. It ends the pass if the team has failed. */
+  void done(int tile, byte[] result) {
+    Thrown.rethrow(failure);
+    results[tile] = result;
+    done.add(tile);
   }
 
   /** Waits for the other ranks' tiles, and returns all results. */
   List<byte[]> finish() {
-    List<byte[]> messages =
-        IntStream.range(0, tiles.count())
-            .filter(tile -> !tiles.isMine(tile))
-            .mapToObj(tile -> team.receive(tiles.rankOf(tile)))
-            .toList();
-    Parallel.forEach(messages.size(), i -> read(ByteBuffer.wrap(messages.get(i))));
+    threads.reversed().forEach(Aside::await);
     return List.of(results);
+  }
+
+  private int[] tilesByRank() {
+    int[] counts = new int[team.size()];
+    for (int tile = 0; tile < tiles.count(); tile++) counts[tiles.rankOf(tile)]++;
+    return counts;
+  }
+
+  private void send() {
+    ByteBuffer[] open = new ByteBuffer[team.size()];
+    Arrays.setAll(open, _ -> buffer(new byte[0]));
+    for (int left = tilesByRank()[team.rank()]; left > 0; left--) {
+      int tile = nextDone();
+      for (int rank = 0; rank < open.length; rank++) {
+        if (rank == team.rank()) continue;
+        open[rank] = write(tile, rank, open[rank]);
+        if (left > 1 && open[rank].position() < MESSAGE_BYTES) continue;
+        team.send(rank, Arrays.copyOf(open[rank].array(), open[rank].position()));
+        open[rank].clear();
+      }
+    }
+  }
+
+  private int nextDone() {
+    try {
+      return done.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("the pass has ended", e);
+    }
+  }
+
+  /** Returns the buffer, or a larger one. */
+  private ByteBuffer write(int tile, int rank, ByteBuffer open) {
+    int bytes = open.position() + 2 * Integer.BYTES + results[tile].length;
+    for (Shared some : written) bytes += some.bytes(tiles, tile);
+    ByteBuffer out =
+        bytes <= open.capacity()
+            ? open
+            : buffer(Arrays.copyOf(open.array(), bytes + bytes / 2)).position(open.position());
+    out.putInt(tile);
+    for (Shared some : written) some.write(tiles, tile, rank, out);
+    return out.putInt(results[tile].length).put(results[tile]);
+  }
+
+  /** The rank with most tiles to come is the next, which keeps pace with all of them. */
+  private void receive() {
+    int[] left = tilesByRank();
+    left[team.rank()] = 0;
+    while (true) {
+      int rank = 0;
+      for (int other = 1; other < left.length; other++)
+        rank = left[other] > left[rank] ? other : rank;
+      if (left[rank] == 0) return;
+      for (ByteBuffer in = buffer(team.receive(rank)); in.hasRemaining(); left[rank]--) read(in);
+    }
   }
 
   private void read(ByteBuffer in) {
     int tile = in.getInt();
-    for (Shared some : written) {
-      some.part(tiles, tile).copyFrom(take(in, in.getInt()));
-    }
-    results[tile] = Arrays.copyOfRange(in.array(), in.position(), in.limit());
+    for (Shared some : written) some.read(tiles, tile, in);
+    results[tile] = new byte[in.getInt()];
+    in.get(results[tile]);
+  }
+
+  private static ByteBuffer buffer(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** No thread uses the team afterwards. */
+  @Override
+  public void close() {
+    threads.forEach(Aside::stop);
   }
 }

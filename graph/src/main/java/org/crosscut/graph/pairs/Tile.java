@@ -90,6 +90,11 @@ public final class Tile implements AutoCloseable {
     return index;
   }
 
+  /** Begins its halo anew, which the caller must complete before its pass leaves the tile. */
+  public Halo newHalo() {
+    return tiles.newHalo(index);
+  }
+
   public int district() {
     return tiles.districtOf(index);
   }

@@ -10,17 +10,20 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Team;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The vertices, own accounts first and then ghosts, cut into stretches. No tile has both kinds.
  *
- * <p>The tiles form one <em>district</em> or two, whose own accounts lie together. A team of one
- * has them all. In any other, the first ranks have one each. Every rank holds whole arrays by
- * vertex.
+ * <p>The tiles form <em>districts</em>, whose own accounts lie together. Each district has one
+ * {@linkplain Team#hostOf host}. Every rank holds whole arrays by vertex.
  */
 public final class Tiles {
   /** The most vertices in a tile. */
   public static final int MAX_VERTICES = 1 << 19;
+
+  /** More would cost a sample too many edges. */
+  public static final int MAX_DISTRICTS = 16;
 
   /** Ghosts have few pairs each, so their numbers must still be in the cache from being zeroed. */
   private static final int MOST_GHOSTS = 1 << 17;
@@ -41,6 +44,12 @@ public final class Tiles {
   private final byte[] district;
   private final int districts;
 
+  /** By district. */
+  private final int[] host;
+
+  /** By tile of this rank, once it has been read for that. */
+  private final @Nullable Halo[] halos;
+
   /** The tile of each multiple of 2^shift. */
   private final int[] index;
 
@@ -60,7 +69,7 @@ public final class Tiles {
    * Tiles that begin at the given vertices.
    *
    * @param starts rising from zero, with {@code own} among them, and the number of vertices last
-   * @param districtOfTile zero or one. Among own tiles the zeros come first.
+   * @param districtOfTile among own tiles it never falls
    */
   public Tiles(Team team, int own, int[] starts, byte[] districtOfTile) {
     if (starts[0] != 0 || Arrays.binarySearch(starts, own) < 0) {
@@ -72,13 +81,15 @@ public final class Tiles {
         throw new IllegalArgumentException("tile " + tile + " has " + size + " vertices");
       }
       int least = tile == 0 || starts[tile] >= own ? 0 : districtOfTile[tile - 1];
-      if (districtOfTile[tile] < least || districtOfTile[tile] > 1) {
+      if (districtOfTile[tile] < least || districtOfTile[tile] >= MAX_DISTRICTS) {
         throw new IllegalArgumentException(
             "tile " + tile + " cannot be in district " + districtOfTile[tile]);
       }
     }
     this.district = districtOfTile;
     this.districts = 1 + IntStream.range(0, district.length).map(t -> district[t]).max().orElse(0);
+    this.host = IntStream.range(0, districts).map(team::hostOf).toArray();
+    this.halos = new Halo[district.length];
     this.team = team;
     this.own = own;
     this.starts = starts;
@@ -173,7 +184,6 @@ public final class Tiles {
     return tile;
   }
 
-  /** One or two. */
   public int districts() {
     return districts;
   }
@@ -192,7 +202,7 @@ public final class Tiles {
   }
 
   public int rankOf(int tile) {
-    return district[tile] % team.size();
+    return host[district[tile]];
   }
 
   public boolean isMine(int tile) {
@@ -201,7 +211,17 @@ public final class Tiles {
 
   /** Whether this rank has a district's tiles. */
   public boolean hasDistrict(int number) {
-    return number % team.size() == team.rank();
+    return host[number] == team.rank();
+  }
+
+  Halo newHalo(int tile) {
+    Halo halo = new Halo(this, tile);
+    halos[tile] = halo;
+    return halo;
+  }
+
+  @Nullable Halo halo(int tile) {
+    return halos[tile];
   }
 
   /**
@@ -209,7 +229,7 @@ public final class Tiles {
    * are larger than the page cache, only the excess is read from disk.
    *
    * @param written arrays in which the body writes its tile's part. Each part leaves when its tile
-   *     is done, and the other ranks' are put in once all are. With any, this is collective.
+   *     is done, and the other ranks' are put in as they come. With any, this is collective.
    */
   public void forEachMine(IntConsumer body, Shared... written) {
     if (written.length == 0 || team.size() == 1) {
@@ -251,10 +271,10 @@ public final class Tiles {
 
   /** What each tile's rank makes of it, in order and at every rank. Collective. */
   public List<byte[]> gather(IntFunction<byte[]> body, Shared... written) {
-    int[] mine = inOrder();
-    Relay relay = new Relay(this, mine, written);
-    run(mine, tile -> relay.done(tile, body.apply(tile)));
-    return relay.finish();
+    try (Relay relay = new Relay(this, written)) {
+      run(inOrder(), tile -> relay.done(tile, body.apply(tile)));
+      return relay.finish();
+    }
   }
 
   /** Adds {@code width} numbers of each tile, in the tiles' order. Collective. */

@@ -76,24 +76,25 @@ class PairsTest {
   @Test
   void aPassGivesTheSameBitsInEveryTeam() {
     List<EdgeList> edges = random(5_000, 200_000, 1);
-    float[] alone = degrees(Team.SOLO, edges);
+    int[] alone = degrees(Team.SOLO, edges);
     for (int size : new int[] {2, 5, 12}) {
-      for (float[] ofRank : LocalTeams.run(size, team -> degrees(team, edges))) {
+      for (int[] ofRank : LocalTeams.run(size, team -> degrees(team, edges))) {
         assertArrayEquals(alone, ofRank);
       }
     }
   }
 
   /** The last number is the sum of all weights. */
-  private static float[] degrees(Team team, List<EdgeList> edges) {
+  private static int[] degrees(Team team, List<EdgeList> edges) {
     List<EdgeList> mine = new ArrayList<>();
     for (int i = team.rank(); i < edges.size(); i += team.size()) {
       mine.add(edges.get(i));
     }
     int[] starts = {0, 700, 1_400, 2_100, 3_000, 3_500, 4_200, 5_000};
-    Tiles tiles = new Tiles(team, 3_000, starts, new byte[] {0, 0, 1, 1, 0, 1, 0});
+    Tiles tiles = new Tiles(team, 3_000, starts, new byte[] {0, 0, 1, 2, 0, 3, 0});
     try (Pairs pairs = Graphs.pairsOf(tiles, mine)) {
-      float[] degree = new float[pairs.vertices() + 1];
+      float[] degree = new float[pairs.vertices()];
+      int[] bits = new int[degree.length + 1];
       double[] sums =
           pairs.sums(
               1,
@@ -101,12 +102,53 @@ class PairsTest {
                 while (tile.next()) {
                   tile.addAtEnds(tile.weight, tile.weight, degree);
                 }
-                IntStream.range(tile.from(), tile.to()).forEach(v -> into[0] += degree[v]);
+                for (int v = tile.from(); v < tile.to(); v++) {
+                  into[0] += degree[v];
+                  bits[v] = Float.floatToRawIntBits(degree[v]);
+                }
               },
-              Shared.of(degree));
-      degree[pairs.vertices()] = (float) sums[0];
-      return degree;
+              Shared.of(bits));
+      bits[pairs.vertices()] = Float.floatToRawIntBits((float) sums[0]);
+      return bits;
     }
+  }
+
+  @Test
+  void aRankGetsTheValuesAtItsFarEndsAndFewOthers() {
+    int[] starts = IntStream.rangeClosed(0, 8).map(tile -> 5_000 * tile).toArray();
+    List<EdgeList> edges = random(40_000, 6_000, 1);
+    LocalTeams.run(
+        4,
+        team -> {
+          Tiles tiles = new Tiles(team, 25_000, starts, new byte[] {0, 1, 1, 2, 3, 3, 0, 2});
+          try (Pairs pairs = Graphs.pairsOf(tiles, team.rank() == 0 ? edges : List.of())) {
+            int[] ints = new int[pairs.vertices()];
+            char[] chars = new char[ints.length];
+            byte[] bytes = new byte[ints.length];
+            pairs.pass(
+                tile -> {
+                  for (Halo halo = tile.newHalo(); tile.next(); ) halo.add(tile);
+                  for (int v = tile.from(); v < tile.to(); v++) {
+                    ints[v] = ~v;
+                    chars[v] = (char) ~v;
+                    bytes[v] = (byte) ~v;
+                  }
+                },
+                Shared.of(ints).atFarEnds(),
+                Shared.of(chars).atFarEnds(),
+                Shared.of(bytes).atFarEnds());
+            pairs.pass(tile -> {
+              while (tile.next()) {
+                for (int v : Arrays.copyOf(tile.far, tile.size())) {
+                  assertEquals(
+                      List.of(~v, (char) ~v, (byte) ~v), List.of(ints[v], chars[v], bytes[v]));
+                }
+              }
+            });
+            assertTrue(IntStream.of(ints).filter(value -> value != 0).count() < 20_000);
+          }
+          return true;
+        });
   }
 
   @Test

@@ -105,7 +105,7 @@ class LaidOutRoundTest extends Rounds {
     LedgerSource.Bank known =
         new LedgerSource.Bank(
             List.of(0, 1, 2), bank, cut.accounts().size(), cut.accounts().numbering(), new byte[1]);
-    return Layout.make(new LedgerSource(known, Weighting.AMOUNT, cut, cut::namePage)).encode();
+    return Layout.make(new LedgerSource(known, Weighting.AMOUNT, cut, cut::namePage), 2).encode();
   }
 
   /** The share of clustered accounts that are of their cluster's commonest community. */

@@ -75,7 +75,7 @@ class LastingLayoutTest extends Rounds {
 
     void layOut() {
       try (Pin pin = ledger.pin(0)) {
-        layout = Layout.make(source(pin.settled())).encode();
+        layout = Layout.make(source(pin.settled()), 2).encode();
       }
     }
 

@@ -115,7 +115,7 @@ public final class StandingBench implements Progress {
     Layout layout;
     try (Pin pin = ledger.pin(0)) {
       stage("layout");
-      layout = Layout.make(source(pin.settled()));
+      layout = Layout.make(source(pin.settled()), 2);
       for (int district = 0; district < layout.districts(); district++) {
         stage("prepare");
         var _ =

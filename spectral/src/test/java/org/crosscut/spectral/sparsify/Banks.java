@@ -34,7 +34,8 @@ public final class Banks {
   private record Share(EdgeList edges, int own, int[] account, byte[] ghostBank) {
     Pairs pairs(Team team, int tiles, int districts) {
       if (districts > 1) {
-        return Shares.divided(team, own, account.length, own / Math.max(2, tiles - 1) + 1, edges);
+        return Shares.divided(
+            team, own, account.length, own / Math.max(districts, tiles - 1) + 1, districts, edges);
       }
       List<EdgeList> given = team.rank() == 0 ? List.of(edges) : List.of();
       return Graphs.pairsOf(team, own, account.length, account.length / tiles + 1, given);
@@ -97,7 +98,7 @@ public final class Banks {
     return this;
   }
 
-  /** With two, the border halves each bank's own accounts, whatever joins them. */
+  /** The borders cut each bank's own accounts evenly, whatever joins them. */
   public Banks inDistricts(int count) {
     districts = count;
     return this;

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * property {@code crosscut.consortia} sets how many.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 7})
 class RandomConsortiumTest {
   @Parameter int districts;
 

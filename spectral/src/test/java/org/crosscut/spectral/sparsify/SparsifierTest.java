@@ -31,11 +31,12 @@ class SparsifierTest {
 
   @ParameterizedTest
   @EnumSource
-  void soItIsInTwoDistricts(HardCase hardCase) {
+  void soItIsInDistricts(HardCase hardCase) {
     Banks banks = hardCase.build(1).inDistricts(2);
     assertWithin(0.5, banks, banks.sparsify(0.5, 1, 2));
     assertWithin(0.25, banks, banks.sparsify(0.25, 2, 2));
     assertWithin(0.99, banks, banks.sparsify(0.99, 1, 1));
+    assertWithin(0.5, banks, banks.inDistricts(8).sparsify(0.5, 1, 3));
   }
 
   @ParameterizedTest
@@ -64,7 +65,7 @@ class SparsifierTest {
 
   @Test
   void aSampleFollowsItsSeedAndNotItsTeam() {
-    Banks banks = HardCase.COMMUNITIES.build(3).inDistricts(2);
+    Banks banks = HardCase.COMMUNITIES.build(3).inDistricts(5);
     Graph first = banks.sparsify(0.5, 1, 2).graph();
     for (int ranks : new int[] {1, 2, 7}) {
       assertArrayEquals(first.weight(), banks.sparsify(0.5, 1, ranks).graph().weight());
@@ -118,8 +119,10 @@ class SparsifierTest {
         assertEquals(1, cutBelow(80, thinned) / cutBelow(80, banks.whole()), 0.3);
         double keptPart = (double) thinned.entries() / banks.whole().entries();
         assertTrue(keptPart < 0.75, keptPart + " kept of " + weights[0] + " at " + accountsABank);
-        Graph divided = banks.inDistricts(2).sparsify(0.5, links, 2).graph();
-        assertEquals(1, cutBelow(80, divided) / cutBelow(80, banks.whole()), 0.3);
+        for (int districts : new int[] {2, 8}) {
+          Graph divided = banks.inDistricts(districts).sparsify(0.5, links, 2).graph();
+          assertEquals(1, cutBelow(80, divided) / cutBelow(80, banks.whole()), 0.3);
+        }
       }
     }
   }

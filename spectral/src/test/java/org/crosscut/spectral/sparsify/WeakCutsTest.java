@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts so light that neither a bank's measurement nor a dense solver sees them. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 7})
 class WeakCutsTest {
   @Parameter int districts;
 

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Founding {
   private final ShareSource source;
   private final boolean hasSpares;
+  private final int districts;
   private @Nullable Plan plan;
 
-  Founding(ShareSource source, boolean hasSpares) {
+  /** {@code districts} are for a bank that is large enough to be divided. */
+  Founding(ShareSource source, boolean hasSpares, int districts) {
+    this.districts = districts;
     this.source = source;
     this.hasSpares = hasSpares;
   }
@@ -52,7 +55,7 @@ final class Founding {
     int blocks = Blocks.nameInPlace(holders, degree, byId);
     Numbering numbering = new Numbering(holders, degree, byId, blocks, hasSpares);
     holders.forgetHashes();
-    plan = numbering.plan(payments.pairs() >= Layout.dividedPairs() ? 2 : 1);
+    plan = numbering.plan(payments.pairs() >= Layout.dividedPairs() ? districts : 1);
     return numbering.ghostBank();
   }
 

@@ -42,6 +42,9 @@ import org.crosscut.ledger.store.ByteHash;
  * had both ends in one tile.
  */
 public final class Layout {
+  /** Those of a divided bank without workers: one for each of two followers. */
+  public static final int USUAL_DISTRICTS = 2;
+
   private static final String FORMAT = "crosscut.layout";
   private static final String PART = "crosscut.layout-part";
   private static final int IDS_A_FILE = 1 << 20;
@@ -84,14 +87,20 @@ public final class Layout {
     in.expectEnd();
   }
 
-  /** A bank of at least so many pairs has two districts. Tests lower it by the system property. */
+  /**
+   * A bank of at least so many pairs has several districts. Tests lower it by the system property.
+   */
   public static long dividedPairs() {
     return Long.getLong("crosscut.dividedPairs", 20_000_000);
   }
 
-  /** It follows from the source alone, and costs as much as a round that has none. */
-  public static Layout make(ShareSource source) {
-    Founding founding = new Founding(source, true);
+  /**
+   * It follows from the arguments alone, and costs as much as a round that has none.
+   *
+   * @param districts if the bank is large enough to be divided
+   */
+  public static Layout make(ShareSource source, int districts) {
+    Founding founding = new Founding(source, true, districts);
     try (Share share = founding.build(Team.SOLO, Shares.Listener.NONE, Progress.NONE)) {
       List<byte[]> files = parts(share.vertexOfId(), share.ghostBank());
       long name = 0;
@@ -164,7 +173,6 @@ public final class Layout {
     return name;
   }
 
-  /** One or two. */
   public int districts() {
     return pairs.length;
   }

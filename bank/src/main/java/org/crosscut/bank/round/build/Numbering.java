@@ -21,9 +21,6 @@ final class Numbering {
   /** A run is sorted in bins, which are equal ranges of the hash. */
   private static final int ACCOUNTS_A_BIN = 1 << 12;
 
-  /** Districts end between blocks, unless one would then have more than this part of the work. */
-  private static final double MOST_IN_A_DISTRICT = 0.65;
-
   private final Holders holders;
   private final int blocks;
   private final boolean hasSpares;
@@ -148,11 +145,11 @@ final class Numbering {
     BitSet isStart = new BitSet();
     Arrays.stream(runStarts).forEach(isStart::set);
     Tiles tiles = Tiles.cut(Team.SOLO, own, degree.length, this::load, isStart::get);
-    int[] borders = districts > 1 && own > 1 ? borders() : new int[] {own, degree.length};
+    Borders borders = new Borders(runStarts, this::load, Math.clamp(own, 1, districts));
     int[] starts =
         IntStream.concat(
                 IntStream.range(0, tiles.count()).map(tiles::from),
-                IntStream.of(borders[0], borders[1], degree.length))
+                IntStream.concat(borders.tileStarts(), IntStream.of(degree.length)))
             .sorted()
             .distinct()
             .toArray();
@@ -160,13 +157,13 @@ final class Numbering {
       int moved = withoutSliver(starts[tile], isStart);
       int longer = Math.max(moved - starts[tile - 1], starts[tile + 1] - moved);
       if (moved > starts[tile - 1] && moved < starts[tile + 1] && longer <= Tiles.MAX_VERTICES) {
-        if (starts[tile] == borders[0]) borders[0] = moved;
+        borders.move(starts[tile], moved);
         starts[tile] = moved;
       }
     }
     byte[] district = new byte[starts.length - 1];
     for (int tile = 0; tile < district.length; tile++) {
-      district[tile] = (byte) (starts[tile] < borders[starts[tile] < own ? 0 : 1] ? 0 : 1);
+      district[tile] = (byte) borders.districtOf(starts[tile]);
     }
     return new Plan(hasSpares, Arrays.copyOf(runStarts, blocks + 1), starts, district);
   }
@@ -177,31 +174,5 @@ final class Numbering {
     int after = isBlockStart.nextSetBit(start);
     if (start - before <= Blocks.SMALLEST_BLOCK) return before;
     return after - start <= Blocks.SMALLEST_BLOCK + 1 ? after : start;
-  }
-
-  /** The second district's first own vertex and first ghost, which halve the ends of pairs. */
-  private int[] borders() {
-    long[] before = new long[blocks + 1];
-    Parallel.forEach(
-        blocks, block -> before[block + 1] = loadOfRun(block) + loadOfRun(blocks + block));
-    for (int block = 0; block < blocks; block++) before[block + 1] += before[block];
-    double half = before[blocks] / 2.0;
-    int middle = 0;
-    while (before[middle + 1] <= half) middle++;
-    double part = (half - before[middle]) / (before[middle + 1] - before[middle]);
-    double offHalf = Math.min(half - before[middle], before[middle + 1] - half);
-    if (half + offHalf <= MOST_IN_A_DISTRICT * before[blocks]) part = Math.rint(part);
-    int own = Math.clamp(within(middle, part), 1, runStarts[blocks] - 1);
-    return new int[] {own, within(blocks + middle, part)};
-  }
-
-  private long loadOfRun(int run) {
-    long sum = 0;
-    for (int v = runStarts[run]; v < runStarts[run + 1]; v++) sum += load(v);
-    return sum;
-  }
-
-  private int within(int run, double part) {
-    return runStarts[run] + (int) (part * (runStarts[run + 1] - runStarts[run]));
   }
 }

@@ -63,7 +63,8 @@ public final class Shares {
             .info("the graph has changed too much for its layout, so this round makes its own");
       }
     }
-    return new Founding(cut, false).build(ranges, listener, progress);
+    int districts = Math.max(Layout.USUAL_DISTRICTS, layout == null ? 0 : layout.districts());
+    return new Founding(cut, false, districts).build(ranges, listener, progress);
   }
 
   private static Share onLayout(

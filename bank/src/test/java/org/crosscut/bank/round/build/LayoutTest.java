@@ -66,7 +66,7 @@ class LayoutTest {
     }
   }
 
-  private final Layout first = Layout.make(new Night(1, ACCOUNTS, 0));
+  private final Layout first = Layout.make(new Night(1, ACCOUNTS, 0), 2);
   private final int[] firstVertices = first.open(new Night(1, ACCOUNTS, 0)).vertexOfId();
 
   @Test
@@ -127,7 +127,7 @@ class LayoutTest {
     Night night = new Night(1, ACCOUNTS, 0);
     Layout read = Layout.decode(names, name -> files.get(Integer.parseInt(name)));
     assertEquals(first.name(), read.name());
-    assertNotEquals(first.name(), Layout.make(new Night(2, ACCOUNTS, 0)).name());
+    assertNotEquals(first.name(), Layout.make(new Night(2, ACCOUNTS, 0), 2).name());
     assertArrayEquals(firstVertices, read.open(night).vertexOfId());
     for (String cut : names) {
       Function<String, byte[]> stored =

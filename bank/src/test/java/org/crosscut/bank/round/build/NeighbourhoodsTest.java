@@ -16,7 +16,7 @@ class NeighbourhoodsTest {
     SyntheticBank bank = new SyntheticBank(new Shape(60_000, 8, tail, processors, payers), 1, 1);
     GivenSource.Result share = bank.build(1, null);
     // A piece is only a block's part of one tile.
-    Founding founding = new Founding(bank, false);
+    Founding founding = new Founding(bank, false, 2);
     founding.build(Team.SOLO, Shares.Listener.NONE, Progress.NONE).close();
     int[] starts = founding.plan().blockStarts();
     share.blockStarts = starts;

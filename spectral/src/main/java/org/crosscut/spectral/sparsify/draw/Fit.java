@@ -74,12 +74,12 @@ final class Fit {
           room[tile] = weighInPlace(sample, tile, ends, due);
           pull(tiles.from(tile), due[tile], room[tile], null, ends, rough);
         },
-        Shared.of(rough));
+        Shared.of(rough).atFarEnds());
     byte[] pull = rough.clone();
     tiles.forEachMine(
         tile ->
             pull(tiles.from(tile), due[tile], room[tile], gifts(sample, tile, rough), ends, pull),
-        Shared.of(pull));
+        Shared.of(pull).atFarEnds());
     return pull;
   }
 

@@ -59,7 +59,7 @@ final class Stars {
             .exact()
             .gather(
                 tile -> tiles.test(tile.index()) ? score(changed, tile) : new byte[0],
-                Shared.of(steps).where(tiles));
+                Shared.of(steps).atFarEnds().where(tiles));
     for (int tile = 0; tile < worstByTile.length; tile++) {
       if (tiles.test(tile)) {
         worstByTile[tile] = Packed.longs(byTile.get(tile));

@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.rows;
 
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
+import org.crosscut.graph.pairs.Halo;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
@@ -10,7 +11,8 @@ import org.crosscut.graph.pairs.Tile;
  * What one pass tells of each vertex's own pairs, in {@linkplain Magnitudes briefs}.
  *
  * @param parts by vertex, its heaviest pair, rounded down, above the sum of all the others. With
- *     the degree in these two parts, no precision is lost in taking one pair from it.
+ *     the degree in these two parts, no precision is lost in taking one pair from it. A rank has
+ *     those of its tiles and their far ends.
  * @param ofOwn by own account, the weight that leaves its tile, above the number of its pairs with
  *     other own accounts. A rank has only those of its own tiles.
  * @param first the vertex that the methods know as zero
@@ -25,7 +27,7 @@ public record Degrees(int[] parts, int[] ofOwn, int first) {
   /** Collective. */
   public static Degrees of(Pairs share) {
     Degrees degrees = new Degrees(new int[share.vertices()], new int[share.own()], 0);
-    share.pass(degrees::sum, Shared.of(degrees.parts));
+    share.pass(degrees::sum, Shared.of(degrees.parts).atFarEnds());
     return degrees;
   }
 
@@ -51,7 +53,9 @@ public record Degrees(int[] parts, int[] ofOwn, int first) {
     int from = tile.from();
     int[] figures = new int[FIGURES * (tile.to() - from)];
     double[] leaving = new double[tile.isOfGhosts() ? 0 : tile.to() - from];
+    Halo halo = tile.newHalo();
     while (tile.next()) {
+      halo.add(tile);
       int size = tile.size();
       add(size, tile.near, from, tile.weightBits, tile.kind() == Tile.GHOSTS ? 0 : 1, figures);
       if (tile.isInside()) {

@@ -31,6 +31,12 @@ final class Forest {
     return count() - 1;
   }
 
+  /** The set that holds this one and is in no other. */
+  int top(int set) {
+    int parent = parents.getInt(set);
+    return parent == 0 ? set : top(parent);
+  }
+
   void addMember(int account, int set) {
     members.add(account);
     setOf.add(set);

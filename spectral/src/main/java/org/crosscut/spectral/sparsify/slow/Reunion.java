@@ -4,16 +4,16 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Distinct;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**
- * Puts together the weak sets that the border between two districts has cut in pieces. A piece's
- * own cut shows little of a fault, since it counts the heavy pairs to the other pieces.
+ * Puts together the weak sets that the borders between districts have cut in pieces. A piece's own
+ * cut shows little of a fault, since it counts the heavy pairs to the other pieces.
  *
  * <p>A <em>piece</em> is a set of the districts' {@link Forest} that no other holds. A <em>tie</em>
  * is the weight between two pieces that no district has seen, and a piece's <em>leak</em> is all
@@ -27,7 +27,9 @@ final class Reunion {
 
   private final Forest forest;
   private final Distinct members;
-  private final int border;
+
+  /** By district, and then the first ghost. */
+  private final int[] firstAccount;
 
   /** By member. */
   private final int[] piece;
@@ -38,15 +40,18 @@ final class Reunion {
   /** By one piece above the other, in both orders. */
   private Long2DoubleMap ties = new Long2DoubleLinkedOpenHashMap();
 
-  /** All that the districts have not seen. */
-  private double crossing;
+  /** By one district and another, the weight between them. */
+  private final double[][] crossing;
 
-  /** Adds the joined sets to a forest of both districts. Collective. */
+  /** Adds the joined sets to a forest of all districts. Collective. */
   Reunion(Pairs share, Forest forest) {
     this.forest = forest;
     this.members = Distinct.of(forest.members.toIntArray(), share.own());
-    this.border = share.tiles().firstAccount(1);
-    this.piece = forest.setOf.intStream().map(this::top).toArray();
+    Tiles tiles = share.tiles();
+    this.firstAccount =
+        IntStream.rangeClosed(0, tiles.districts()).map(tiles::firstAccount).toArray();
+    this.crossing = new double[tiles.districts()][tiles.districts()];
+    this.piece = forest.setOf.intStream().map(forest::top).toArray();
     this.leaks = forest.cuts.clone();
     for (byte[] ofTile : share.gather(this::sum)) {
       read(ByteBuffer.wrap(ofTile));
@@ -59,9 +64,8 @@ final class Reunion {
     }
   }
 
-  private int top(int set) {
-    int parent = forest.parents.getInt(set);
-    return parent == 0 ? set : top(parent);
+  double[][] crossing() {
+    return crossing;
   }
 
   private int pieceOf(int account) {
@@ -76,10 +80,12 @@ final class Reunion {
     return (int) (key >>> Integer.SIZE);
   }
 
-  /** The weight that crosses, and then the tile's ties. One with no piece is a leak. */
+  /** The weights that cross, and then the tile's ties. One with no piece is a leak. */
   private byte[] sum(Tile tile) {
     var found = new Long2DoubleLinkedOpenHashMap();
-    double weight = tile.isOfGhosts() ? sumGhosts(tile, found) : sumOwn(tile, found);
+    double[] across = new double[crossing.length * crossing.length];
+    if (tile.isOfGhosts()) sumGhosts(tile, across, found);
+    else sumOwn(tile, across, found);
     var kept = new Long2DoubleLinkedOpenHashMap();
     for (Long2DoubleMap.Entry tie : found.long2DoubleEntrySet()) {
       int one = first(tie.getLongKey());
@@ -90,54 +96,72 @@ final class Reunion {
         kept.addTo(key(one, counts ? other : 0), tie.getDoubleValue());
       }
     }
-    ByteBuffer out = ByteBuffer.allocate(Double.BYTES + kept.size() * TIE_BYTES).putDouble(weight);
+    ByteBuffer out = ByteBuffer.allocate(across.length * Double.BYTES + kept.size() * TIE_BYTES);
+    for (double weight : across) out.putDouble(weight);
     kept.forEach((key, tie) -> out.putLong(key).putDouble(tie));
     return out.array();
   }
 
-  private double sumOwn(Tile tile, Long2DoubleLinkedOpenHashMap into) {
-    boolean isFirst = tile.from() < border;
-    double weight = 0;
-    while (isFirst
-        ? tile.next(Tile.LATER, border, Integer.MAX_VALUE)
-        : tile.next(Tile.EARLIER, 0, border)) {
-      for (int i = 0; i < tile.size(); i++) {
-        weight += tile.weight[i];
-        if (members.oneIfHas(tile.near[i]) > 0) {
-          into.addTo(key(pieceOf(tile.near[i]), pieceOf(tile.far[i])), tile.weight[i]);
+  /** Each pair is seen at both ends, and so counts half. */
+  private void sumOwn(Tile tile, double[] across, Long2DoubleLinkedOpenHashMap into) {
+    int here = tile.district();
+    for (int kind : new int[] {Tile.EARLIER, Tile.LATER}) {
+      int least = kind == Tile.EARLIER ? 0 : firstAccount[here + 1];
+      int end = kind == Tile.EARLIER ? firstAccount[here] : Integer.MAX_VALUE;
+      for (tile.rewind(); tile.next(kind, least, end); ) {
+        for (int i = 0; i < tile.size(); ) {
+          int there = districtOf(tile.far[i]);
+          int beyond = firstAccount[there + 1];
+          double weight = 0;
+          for (; i < tile.size() && tile.far[i] < beyond; i++) weight += tile.weight[i];
+          across[here * crossing.length + there] += weight / 2;
+        }
+        for (int i = 0; i < tile.size(); i++) {
+          if (members.oneIfHas(tile.near[i]) > 0) {
+            into.addTo(key(pieceOf(tile.near[i]), pieceOf(tile.far[i])), tile.weight[i]);
+          }
         }
       }
     }
-    return weight / 2;
+  }
+
+  private int districtOf(int account) {
+    int district = 0;
+    for (int next = 1; next < crossing.length; next++)
+      district += firstAccount[next] - 1 - account >>> 31;
+    return district;
   }
 
   /** A ghost goes with its heaviest payer, as in a measurement. */
-  private double sumGhosts(Tile tile, Long2DoubleLinkedOpenHashMap into) {
+  private void sumGhosts(Tile tile, double[] across, Long2DoubleLinkedOpenHashMap into) {
     long[] heaviest = new long[tile.to() - tile.from()];
     while (tile.next()) {
       Heaviest.keep(tile, heaviest);
     }
-    double weight = 0;
     for (tile.rewind(); tile.next(); ) {
       for (int i = 0, from = tile.from(); i < tile.size(); i++) {
         int home = (int) heaviest[tile.near[i] - from];
         int payer = tile.far[i];
-        int inSecond = (border - 1 - home >>> 31) + (border - 1 - payer >>> 31);
-        weight += tile.weight[i] * (inSecond & 1);
+        int ofHome = districtOf(home);
+        int ofPayer = districtOf(payer);
+        if (ofHome != ofPayer) across[ofHome * crossing.length + ofPayer] += tile.weight[i];
         if (members.oneIfHas(home) > 0
             && members.oneIfHas(payer) > 0
-            && inSecond != 2 * tile.district()
+            && (ofHome != tile.district() || ofPayer != ofHome)
             && pieceOf(home) != pieceOf(payer)) {
           into.addTo(key(pieceOf(home), pieceOf(payer)), tile.weight[i]);
           into.addTo(key(pieceOf(payer), pieceOf(home)), tile.weight[i]);
         }
       }
     }
-    return weight;
   }
 
   private void read(ByteBuffer in) {
-    crossing += in.getDouble();
+    for (int i = 0, count = crossing.length; i < count * count; i++) {
+      double weight = in.getDouble();
+      crossing[i / count][i % count] += weight;
+      crossing[i % count][i / count] += weight;
+    }
     while (in.hasRemaining()) {
       long key = in.getLong();
       if ((int) key == 0) {
@@ -175,12 +199,12 @@ final class Reunion {
         leaks.add(leaks.getDouble(root));
       }
       forest.parents.set(set, forest.parents.getInt(root));
-      leaks.elements()[top(set)] += leaks.getDouble(set);
+      leaks.elements()[forest.top(set)] += leaks.getDouble(set);
     }
     var left = new Long2DoubleLinkedOpenHashMap();
     ties.forEach((key, tie) -> {
-      int one = top(first(key));
-      int other = top((int) key);
+      int one = forest.top(first(key));
+      int other = forest.top((int) key);
       if (one != other) left.addTo(key(one, other), tie);
     });
     ties = left;
@@ -196,27 +220,5 @@ final class Reunion {
         forest.isWeak.set(parent, 1);
       }
     }
-  }
-
-  /**
-   * Makes one district a set too, with all that reaches into it, if little joins it to the other.
-   */
-  void addIfWeak(int from, int to, double volume, double entries) {
-    if (!WeakSets.isWeak(crossing, volume, entries)) return;
-    int whole = forest.add(0, crossing, true);
-    int[] accounts = forest.members.toIntArray();
-    int[] sets = forest.setOf.toIntArray();
-    for (int i = 0; i < accounts.length; i++) {
-      if (accounts[i] >= from && accounts[i] < to && top(sets[i]) != whole) {
-        forest.parents.set(top(sets[i]), whole);
-      }
-    }
-    forest.members.clear();
-    forest.setOf.clear();
-    IntStream.concat(Arrays.stream(accounts), IntStream.range(from, to))
-        .sorted()
-        .distinct()
-        .forEach(
-            v -> forest.addMember(v, members.oneIfHas(v) == 0 ? whole : sets[members.numberOf(v)]));
   }
 }

@@ -18,14 +18,10 @@ import org.jspecify.annotations.Nullable;
  * made to err upward, not proven bounds.
  *
  * <p>Each {@link District} is searched by its own rank, and tells the others two numbers an
- * account. A pair across the border is rated by its ends' ways to the bulk. See journal/ranges.md.
+ * account. A pair across a border is rated by its ends' ways to the bulk. See journal/ranges.md.
  */
 public final class SlowResistances {
   private static final int GRAIN = 1 << 16;
-  private static final int OCTAVES = 256;
-
-  /** Any part of the pairs across the border gives a bound, so a tile counts about so many. */
-  private static final int ENOUGH_LINKS = 1 << 14;
 
   private final long seed;
   private final char[] local;
@@ -37,8 +33,8 @@ public final class SlowResistances {
   /** Those that were searched here. */
   private final @Nullable District[] districts;
 
-  /** The district with fewer pairs in its bulk. */
-  private int lesser;
+  /** The district with most pairs in its bulk, which is the share's. */
+  private int main;
 
   private SlowResistances(Pairs share, char[] local, long seed) {
     this.seed = seed;
@@ -59,12 +55,14 @@ public final class SlowResistances {
     Tiles tiles = share.tiles();
     double[] bulks =
         tiles.sums(
-            2,
+            tiles.districts(),
             tile -> slow.describe(tiles, tile, degrees),
             Shared.of(slow.toBulk),
             Shared.of(slow.neighbours));
-    slow.lesser = bulks[0] < bulks[1] ? 0 : 1;
-    if (bulks[slow.lesser] > 0) slow.joinBulks(share);
+    for (int number = 1; number < bulks.length; number++) {
+      if (bulks[number] > bulks[slow.main]) slow.main = number;
+    }
+    if (bulks.length > 1) slow.joinBulks(tiles, Bulks.waysTo(slow.main, share, slow.toBulk, local));
     return slow;
   }
 
@@ -90,7 +88,7 @@ public final class SlowResistances {
 
   /** Returns the tile's entries in the bulk, at its district's place. */
   private double[] describe(Tiles tiles, int tile, Degrees degrees) {
-    double[] inBulk = new double[2];
+    double[] inBulk = new double[districts.length];
     if (tiles.from(tile) >= tiles.own()) return inBulk;
     int number = tiles.districtOf(tile);
     Objects.requireNonNull(districts[number])
@@ -103,45 +101,19 @@ public final class SlowResistances {
     return inBulk;
   }
 
-  /**
-   * The larger bulk is the share's, and the other district's ways to it lead through its own. Links
-   * of total weight W whose ends are within t of the bulks join those by at most t + 1/W.
-   */
-  private void joinBulks(Pairs share) {
-    Tiles tiles = share.tiles();
-    double[] byOctave =
-        share.sums(OCTAVES, (tile, into) -> link(tile, tiles.firstAccount(1), into));
-    double least = Double.POSITIVE_INFINITY;
-    double weight = 0;
-    for (int octave = 0; octave < OCTAVES - 2; octave++) {
-      weight += byOctave[octave];
-      least = Math.min(least, Math.scalb(2.0, octave - Float.MAX_EXPONENT) + 1 / weight);
-    }
-    float between = (float) least;
-    int first = tiles.firstAccount(lesser);
-    Parallel.forRange(
-        tiles.firstAccount(lesser + 1) - first,
-        GRAIN,
-        (from, to) -> {
-          for (int v = first + from; v < first + to; v++) {
-            toBulk[v] = Magnitudes.brief(toBulk(v) + between);
-          }
-        });
-  }
-
-  /** A link carries no more than its ends can pass on. */
-  private void link(Tile tile, int border, double[] byOctave) {
-    for (int links = 0;
-        links < ENOUGH_LINKS
-            && tile.from() < border
-            && tile.next(Tile.LATER, border, toBulk.length);
-        links += tile.size()) {
-      for (int i = 0; i < tile.size(); i++) {
-        int u = tile.near[i];
-        int v = tile.far[i];
-        byOctave[Math.getExponent(toBulk(u) + toBulk(v)) + Float.MAX_EXPONENT] +=
-            1 / (1.0 / tile.weight[i] + Magnitudes.value(local[u]) + Magnitudes.value(local[v]));
-      }
+  /** The other districts' ways to the share's bulk lead through their own. */
+  private void joinBulks(Tiles tiles, double[] ways) {
+    for (int number = 0; number < ways.length; number++) {
+      int first = tiles.firstAccount(number);
+      float between = (float) ways[number];
+      Parallel.forRange(
+          number == main ? 0 : tiles.firstAccount(number + 1) - first,
+          GRAIN,
+          (from, to) -> {
+            for (int v = first + from; v < first + to; v++) {
+              toBulk[v] = Magnitudes.brief(toBulk(v) + between);
+            }
+          });
     }
   }
 
@@ -163,7 +135,7 @@ public final class SlowResistances {
     return (int) Magnitudes.value(neighbours[account]);
   }
 
-  /** Those of both districts, and those that lie in both. All ranks get the same. Collective. */
+  /** Those of each district, and those that lie in several. All ranks get the same. Collective. */
   public WeakSets weakSets(Pairs share) {
     Tiles tiles = share.tiles();
     Forest all = new Forest();
@@ -174,12 +146,18 @@ public final class SlowResistances {
       all.addAll(some.shared(tiles.team()));
     }
     if (districts.length > 1) {
-      int first = tiles.firstAccount(lesser);
-      int end = tiles.firstAccount(lesser + 1);
-      double[] sums =
-          Parallel.sums(
-              end - first, GRAIN, 2, (from, to, into) -> weigh(first + from, first + to, into));
-      new Reunion(share, all).addIfWeak(first, end, sums[0], sums[1]);
+      double[][] sizes = new double[districts.length][];
+      for (int number = 0; number < sizes.length; number++) {
+        int first = tiles.firstAccount(number);
+        int accounts = tiles.firstAccount(number + 1) - first;
+        sizes[number] =
+            Parallel.sums(
+                number == main ? 0 : accounts,
+                GRAIN,
+                2,
+                (from, to, into) -> weigh(first + from, first + to, into));
+      }
+      new WeakDistricts(tiles, all, new Reunion(share, all).crossing()).add(main, sizes);
     }
     return all.weakSets();
   }

@@ -44,13 +44,13 @@ record Planted(int districts, int own, int vertices, EdgeList exact, EdgeList ke
     try (Pairs share =
             districts == 1
                 ? Shares.of(team, own, vertices, exact)
-                : Shares.divided(team, own, vertices, exact);
+                : Shares.divided(team, own, vertices, vertices / 12 + 1, districts, exact);
         Pairs sample = Shares.beside(share, kept)) {
       return body.apply(new Comparison(share, sample, v -> v < own ? 0 : ground));
     }
   }
 
-  /** Also checks that the ranks of two districts measure and blame the same. */
+  /** Also checks that the ranks of several districts measure and blame the same. */
   Measurement measure() {
     Measurement alone = measure(Team.SOLO);
     for (Measurement shared :

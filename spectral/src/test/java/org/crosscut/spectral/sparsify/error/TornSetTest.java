@@ -8,16 +8,23 @@ import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Banks;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Weak sets that lie in both districts, whose cuts are too faint for any search by vectors. */
+/** Weak sets that lie in several districts, whose cuts are too faint for any search by vectors. */
+@ParameterizedClass
+@ValueSource(ints = {2, 6})
 class TornSetTest {
+  @Parameter int districts;
+
   private static final int ACCOUNTS = 2_397;
   private static final int BORDER = 1_200;
   private static final float FAINT = 1e-9f;
 
-  /** The members are the first accounts of each district. */
+  /** The members are the first accounts of each half of the districts. */
   enum Shape {
     /** Each half is a weak set in its district. */
     TWO_HALVES(20, 20),
@@ -73,7 +80,7 @@ class TornSetTest {
   void aLostCutIsMeasuredAndBlamed(Shape shape) {
     EdgeList edges = shape.edges();
     EdgeList kept = Planted.reweighted(edges, (u, v) -> shape.has(u) == shape.has(v) ? 1 : 0.5f);
-    Planted planted = new Planted(2, ACCOUNTS, ACCOUNTS + shape.ghosts(), edges, kept, 0);
+    Planted planted = new Planted(districts, ACCOUNTS, ACCOUNTS + shape.ghosts(), edges, kept, 0);
     Measurement measurement = planted.measure();
     assertEquals(0.5, measurement.error(), 0.01);
     assertTrue(planted.raised(measurement).length > 0);
@@ -83,7 +90,7 @@ class TornSetTest {
   @EnumSource
   void theFirstDrawKeepsTheCut(Shape shape) {
     Banks banks = new Banks(ACCOUNTS + shape.ghosts(), shape.edges(), v -> v / ACCOUNTS);
-    Banks.Merged merged = banks.inDistricts(2).sparsify(0.5, 1, 2);
+    Banks.Merged merged = banks.inDistricts(districts).sparsify(0.5, 1, 2);
     assertEquals(1, cut(shape, merged.graph()) / cut(shape, banks.whole()), 0.15);
     assertEquals(0, merged.repairs());
   }

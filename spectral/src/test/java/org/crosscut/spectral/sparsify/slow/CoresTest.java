@@ -137,7 +137,7 @@ class CoresTest {
     addBank(3);
     Function<Team, double[]> search =
         team -> {
-          try (Pairs share = Shares.divided(team, 3 * TILE, 4 * TILE, TILE, edges)) {
+          try (Pairs share = Shares.divided(team, 3 * TILE, 4 * TILE, TILE, 2, edges)) {
             SlowResistances slow = estimate(share);
             return IntStream.range(0, 2 * share.own())
                 .mapToDouble(i -> i % 2 == 0 ? slow.toBulk(i / 2) : slow.neighbours(i / 2))

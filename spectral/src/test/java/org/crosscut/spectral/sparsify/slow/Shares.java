@@ -21,11 +21,12 @@ public final class Shares {
 
   /** The same in two districts. */
   public static Pairs divided(Team team, int own, int vertices, EdgeList edges) {
-    return divided(team, own, vertices, vertices / 12 + 1, edges);
+    return divided(team, own, vertices, vertices / 12 + 1, 2, edges);
   }
 
-  /** The border halves the own tiles, and ghosts' tiles are in either district by turns. */
-  public static Pairs divided(Team team, int own, int vertices, int tileSize, EdgeList edges) {
+  /** Districts have equally many own tiles, and take ghosts' tiles by turns. */
+  public static Pairs divided(
+      Team team, int own, int vertices, int tileSize, int districts, EdgeList edges) {
     int[] starts =
         IntStream.rangeClosed(0, vertices)
             .filter(v -> v % tileSize == 0 || v == own || v == vertices)
@@ -33,7 +34,7 @@ public final class Shares {
     int ownTiles = Math.ceilDiv(own, tileSize);
     byte[] district = new byte[starts.length - 1];
     for (int tile = 0; tile < district.length; tile++) {
-      district[tile] = (byte) (tile < ownTiles ? 2 * tile / ownTiles : tile % 2);
+      district[tile] = (byte) (tile < ownTiles ? districts * tile / ownTiles : tile % districts);
     }
     return Graphs.pairsOf(
         new Tiles(team, own, starts, district), team.rank() == 0 ? List.of(edges) : List.of());
