@@ -23,6 +23,7 @@ final class Reunion {
   /** A tie counts if it has this part of a leak. */
   private static final double LEAST_TIE = 0.25;
 
+  private static final double FAINT_PART = 1 / 16.0;
   private static final int TIE_BYTES = Long.BYTES + Double.BYTES;
 
   private final Forest forest;
@@ -51,6 +52,7 @@ final class Reunion {
     this.firstAccount =
         IntStream.rangeClosed(0, tiles.districts()).map(tiles::firstAccount).toArray();
     this.crossing = new double[tiles.districts()][tiles.districts()];
+    freeFaintSets();
     this.piece = forest.setOf.intStream().map(forest::top).toArray();
     this.leaks = forest.cuts.clone();
     for (byte[] ofTile : share.gather(this::sum)) {
@@ -61,6 +63,17 @@ final class Reunion {
       double[] before = out;
       out = outward();
       weighJoined(before, out);
+    }
+  }
+
+  /** One that hangs on by far less than all that hold it hardly changes their cuts by leaving. */
+  private void freeFaintSets() {
+    double[] leastAbove = new double[forest.count()];
+    for (int set = 1; set < leastAbove.length; set++) {
+      int parent = forest.parents.getInt(set);
+      double least = parent == 0 ? 0 : Math.min(leastAbove[parent], forest.cuts.getDouble(parent));
+      if (forest.cuts.getDouble(set) < FAINT_PART * least) forest.parents.set(set, 0);
+      leastAbove[set] = forest.parents.getInt(set) == 0 ? Double.POSITIVE_INFINITY : least;
     }
   }
 
