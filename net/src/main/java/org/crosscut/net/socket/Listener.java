@@ -15,8 +15,10 @@ import org.slf4j.LoggerFactory;
 
 /** A listening port that serves each socket on its own thread, and closes them all with itself. */
 public final class Listener implements AutoCloseable {
+  /** How many calls may wait in the kernel. */
+  public static final int BACKLOG = 1024;
+
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
-  private static final int BACKLOG = 1024;
   private static final int MAX_SOCKETS = 1 << 16;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

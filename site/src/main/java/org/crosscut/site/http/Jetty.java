@@ -3,12 +3,14 @@ package org.crosscut.site.http;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import java.nio.ByteBuffer;
+import org.crosscut.net.socket.Listener;
 import org.crosscut.site.node.Node;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Request;
@@ -78,14 +80,17 @@ final class Jetty {
     // Or a token would pass for one that the connection has sent in another letter case.
     http.setHeaderCacheCaseSensitive(true);
     ServerConnector connector =
-        new ServerConnector(
-            server,
-            1,
-            2,
-            new SslConnectionFactory(tls, "http/1.1"),
-            new HttpConnectionFactory(http));
+        connector(
+            server, new SslConnectionFactory(tls, "http/1.1"), new HttpConnectionFactory(http));
     connector.setHost(node.config().bind());
     connector.setPort(node.config().self().httpPort());
+    return connector;
+  }
+
+  static ServerConnector connector(Server server, ConnectionFactory... protocols) {
+    ServerConnector connector = new ServerConnector(server, 1, 2, protocols);
+    // Linux drops the calls beyond that during a pause, and each tries again only after a second.
+    connector.setAcceptQueueSize(Listener.BACKLOG);
     return connector;
   }
 

@@ -1,9 +1,12 @@
 package org.crosscut.site.http;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.javalin.Javalin;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,6 +20,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
 import org.junit.jupiter.api.Test;
 
 class JettyTest {
@@ -54,6 +60,20 @@ class JettyTest {
       assertEquals("news", client.send(again, HttpResponse.BodyHandlers.ofString()).body());
     } finally {
       server.stop();
+    }
+  }
+
+  @Test
+  void aHundredCallsWaitWhileNoneIsAccepted() throws IOException {
+    try (ServerConnector paused = Jetty.connector(new Server(), new HttpConnectionFactory())) {
+      paused.setHost("127.0.0.1");
+      paused.open();
+      for (int call = 0; call < 100; call++) {
+        try (Socket caller = new Socket()) {
+          InetSocketAddress port = new InetSocketAddress(paused.getHost(), paused.getLocalPort());
+          assertDoesNotThrow(() -> caller.connect(port, 10_000));
+        }
+      }
     }
   }
 
