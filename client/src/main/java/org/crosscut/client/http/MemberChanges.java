@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class MemberChanges {
   private static final Request LIST = Request.get("/v1/members").withTimeout(Duration.ofSeconds(2));
 
+  /**
+   * For when none answers in that time, as on a busy host. A stopped node still refuses at once.
+   */
+  private static final Request PATIENT_LIST = LIST.withTimeout(Duration.ofSeconds(15));
+
   /** A change that lacks no other word is made by then, unless a round is running. */
   private static final Duration MOMENT = Duration.ofSeconds(3);
 
@@ -48,7 +53,7 @@ public final class MemberChanges {
 
   /** The same, asking the hubs too. */
   public MemberList current() {
-    return newestOf(lists(ownSites()).values())
+    return newestOf(awaitLists(ownSites()).values())
         .orElseThrow(() ->
             new Failure(
                 "no site answers. The members change only on a running cluster; see 'status'."));
@@ -91,7 +96,7 @@ public final class MemberChanges {
   /** Those of these banks that have not joined, and that some own member has not admitted. */
   public List<String> unadmitted(List<String> banks) {
     MemberList now = current();
-    Collection<MemberList> own = lists(ownAmong(now.present())).values();
+    Collection<MemberList> own = awaitLists(ownAmong(now.present())).values();
     return banks.stream()
         .filter(bank -> !now.knows(bank))
         .filter(bank ->
@@ -109,7 +114,7 @@ public final class MemberChanges {
    */
   public boolean leave(String bank, Reporter reporter) {
     List<String> members = current().present();
-    List<String> spoken = List.copyOf(lists(ownAmong(members)).keySet());
+    List<String> spoken = List.copyOf(awaitLists(ownAmong(members)).keySet());
     if (spoken.isEmpty() && members.contains(bank)) {
       throw new Failure("only banks have a say, and none that there is a token for answers.");
     }
@@ -201,7 +206,17 @@ public final class MemberChanges {
 
   /** By site, of those that answer at once. */
   private Map<String, MemberList> lists(List<String> sites) {
-    List<Optional<MemberList>> answers = Tasks.map(sites, site -> listAt(cluster.site(site)));
+    return lists(sites, LIST);
+  }
+
+  private Map<String, MemberList> awaitLists(List<String> sites) {
+    Map<String, MemberList> prompt = lists(sites);
+    return prompt.isEmpty() ? lists(sites, PATIENT_LIST) : prompt;
+  }
+
+  private Map<String, MemberList> lists(List<String> sites, Request request) {
+    List<Optional<MemberList>> answers =
+        Tasks.map(sites, site -> listAt(cluster.site(site), request));
     Map<String, MemberList> bySite = new LinkedHashMap<>();
     for (int at = 0; at < sites.size(); at++) {
       String site = sites.get(at);
@@ -210,10 +225,10 @@ public final class MemberChanges {
     return bySite;
   }
 
-  private static Optional<MemberList> listAt(SiteClient site) {
+  private static Optional<MemberList> listAt(SiteClient site, Request request) {
     for (String node : site.nodes()) {
       try {
-        Reply reply = site.ask(node, LIST);
+        Reply reply = site.ask(node, request);
         if (reply.succeeded()) return Optional.of(reply.as(MemberList.class));
       } catch (IOException silent) {
         // Another of its voters may answer.

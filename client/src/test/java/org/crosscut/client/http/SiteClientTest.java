@@ -17,8 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.net.tls.KeyFolders;
+import org.crosscut.protocol.Json;
+import org.crosscut.site.http.MemberList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +90,28 @@ class SiteClientTest {
       assertEquals(401, client.send(Request.get("/")).status());
       listed.set(new ClusterFile.Site("ca.pem", "new", Map.of(), nodes, List.of()));
       assertEquals(200, client.send(Request.get("/")).status());
+    }
+  }
+
+  @Test
+  void theMembersAreAwaitedFromASiteThatIsSlowToAnswer() throws IOException {
+    KeyFolders.Node keys = new KeyFolders.Node("a-1", List.of(), folder.resolve("keys"));
+    KeyFolders.create(List.of(new KeyFolders.Site("a", folder, List.of(keys))));
+    MemberList list =
+        new MemberList(List.of(new MemberList.Bank("a", 0, false)), 0, List.of(), null);
+    ClusterFile.Node busy =
+        serve(
+            "a-1",
+            call -> {
+              LockSupport.parkNanos(2_200_000_000L);
+              call.sendResponseHeaders(200, 0);
+              call.getResponseBody().write(Json.write(list));
+              call.close();
+            });
+    var site = new ClusterFile.Site("ca.pem", "token", Map.of(), List.of(busy), List.of());
+    new ClusterFile(Map.of("a", site), null).write(folder);
+    try (ClusterClient cluster = ClusterClient.open(folder)) {
+      assertEquals(list, new MemberChanges(cluster).current());
     }
   }
 
