@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.crosscut.bank.node.BankNode;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.engine.Engine;
@@ -47,6 +48,12 @@ public final class JvmOptions {
   private static final long BESIDE_ENGINE_BYTES = 1L << 30;
 
   private static final long LEAST_ENGINE_BYTES = 128 << 20;
+
+  /** Both JVMs read all over large arrays. Only Linux knows the option, as in bin/crosscut. */
+  private static final List<String> HUGE_PAGES =
+      "Linux".equals(System.getProperty("os.name"))
+          ? List.of("-XX:+UseTransparentHugePages")
+          : List.of();
 
   private JvmOptions() {}
 
@@ -94,7 +101,7 @@ public final class JvmOptions {
                 Runtime.getRuntime().maxMemory(),
                 Boolean.getBoolean(ONE_BUDGET_PROPERTY))
             >> 20;
-    Path scratch = Path.of(config.data(), Node.SCRATCH_FOLDER);
+    Path scratch = config.temporaryFolder().resolve(Node.SCRATCH_FOLDER);
     List<String> command = new ArrayList<>(List.of(java()));
     command.addAll(read("engine.options"));
     command.add("-Xmx" + heapMib + "m");
@@ -116,12 +123,11 @@ public final class JvmOptions {
     return new Engine.Launch(command, heapMib << 20, scratch);
   }
 
-  private static List<String> read(String resource) {
+  static List<String> read(String resource) {
     try (InputStream file =
         Objects.requireNonNull(JvmOptions.class.getResourceAsStream(resource))) {
-      return new String(file.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
+      Stream<String> lines = new String(file.readAllBytes(), UTF_8).lines();
+      return Stream.concat(lines.filter(line -> line.startsWith("-")), HUGE_PAGES.stream())
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
