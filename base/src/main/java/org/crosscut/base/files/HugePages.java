@@ -2,14 +2,12 @@ package org.crosscut.base.files;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.crosscut.base.files.Libc.call;
+import static org.crosscut.base.files.Libc.find;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.Set;
 
 /**
  * Memory outside the heap that Linux can supply in one page fault, where the C library's takes 512
@@ -18,16 +16,11 @@ import java.util.Set;
 final class HugePages {
   static final int BYTES = 1 << 21;
 
-  private static final boolean AVAILABLE =
-      "Linux".equals(System.getProperty("os.name"))
-          && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
-          && HugePages.class.getModule().isNativeAccessEnabled();
-
   private HugePages() {}
 
   /** One page, which the arena frees. */
   static MemorySegment allocate(Arena arena) {
-    return AVAILABLE ? Linux.allocate(arena) : arena.allocate(BYTES, Long.BYTES);
+    return Libc.AVAILABLE ? Linux.allocate(arena) : arena.allocate(BYTES, Long.BYTES);
   }
 
   @SuppressWarnings("restricted")
@@ -37,8 +30,6 @@ final class HugePages {
     private static final int MADV_HUGEPAGE = 14;
     private static final MethodHandle MMAP =
         find("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
-    private static final MethodHandle MADVISE =
-        find("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle MUNMAP = find("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
 
     /** It maps twice as much, to find an aligned stretch. The rest is never touched. */
@@ -47,25 +38,9 @@ final class HugePages {
       long start = (long) call(MMAP, 0L, length, READ_AND_WRITE, PRIVATE_AND_ANONYMOUS, -1, 0L);
       if (start == -1) throw new OutOfMemoryError("cannot map a page");
       // Advice for the whole lets neighbouring mappings merge, and their number is limited.
-      var _ = call(MADVISE, start, length, MADV_HUGEPAGE);
+      Paging.Linux.advise(start, length, MADV_HUGEPAGE);
       return MemorySegment.ofAddress((start + BYTES - 1) & -BYTES)
           .reinterpret(BYTES, arena, _ -> call(MUNMAP, start, length));
-    }
-
-    private static Object call(MethodHandle function, Object... arguments) {
-      try {
-        return function.invokeWithArguments(arguments);
-      } catch (Error e) {
-        throw e;
-      } catch (Throwable e) {
-        throw new IllegalStateException("cannot call the C library", e);
-      }
-    }
-
-    private static MethodHandle find(String name, MemoryLayout result, MemoryLayout... arguments) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(
-          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
     }
   }
 }

@@ -1,24 +1,17 @@
 package org.crosscut.base.files;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.sun.management.HotSpotDiagnosticMXBean;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
-import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.crosscut.base.ThreadSupply;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +31,7 @@ public final class SpareMemory {
   /** The rest is for a heap that grows faster than loans can be written out. */
   private static final double SHARE_OF_LIMIT = 5.0 / 6;
 
-  private static final double SHARE_LEFT_AVAILABLE = 0.15;
-  private static final Pattern MEMINFO =
-      Pattern.compile("MemTotal: +(\\d+).*?MemAvailable: +(\\d+)", Pattern.DOTALL);
+  private static final FreeMemory MACHINE = new FreeMemory(Path.of("/"));
 
   private static final String MOST_FREE = "MaxHeapFreeRatio";
   private static final Duration TICK = Duration.ofMillis(100);
@@ -81,19 +72,7 @@ public final class SpareMemory {
     Runtime jvm = Runtime.getRuntime();
     long limit = jvm.maxMemory() / Math.max(1, Integer.getInteger(LENDERS_PROPERTY, 1));
     long allowed = (long) (SHARE_OF_LIMIT * limit) - jvm.totalMemory();
-    return Math.min(allowed, OF_PROCESS.heldBytes() + spareInMachine().orElse(allowed));
-  }
-
-  /** What Linux has available beyond a reserve, whoever else runs there. It may be negative. */
-  private static OptionalLong spareInMachine() {
-    try (InputStream in = new FileInputStream("/proc/meminfo")) {
-      Matcher told = MEMINFO.matcher(new String(in.readNBytes(256), US_ASCII));
-      if (!told.find()) return OptionalLong.empty();
-      double reserveKib = SHARE_LEFT_AVAILABLE * Long.parseLong(told.group(1));
-      return OptionalLong.of(Long.parseLong(told.group(2)) - (long) reserveKib << 10);
-    } catch (IOException notLinux) {
-      return OptionalLong.empty();
-    }
+    return Math.min(allowed, OF_PROCESS.heldBytes() + MACHINE.spareBytes().orElse(allowed));
   }
 
   public synchronized Lending open() {

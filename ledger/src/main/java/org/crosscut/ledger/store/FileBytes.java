@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import org.crosscut.base.files.Paging;
 
 /** The bytes of a file that never changes. Any threads may read at once. */
 sealed interface FileBytes {
@@ -26,13 +27,13 @@ sealed interface FileBytes {
 
     @Override
     public void copy(long from, byte[] into, int at, int length) {
+      Paging.await(bytes, from, length);
       MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, from, into, at, length);
     }
 
-    /** A fault would read megabytes around it. */
     @Override
     public void willNeed(long from, long length) {
-      if (bytes.isMapped()) bytes.asSlice(from, length).load();
+      Paging.request(bytes, from, length);
     }
   }
 

@@ -30,6 +30,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.UnsupportedFormat;
+import org.crosscut.base.files.Paging;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,9 @@ final class NameFile {
 
   /** Names whose cache misses are started together, so that the processor overlaps them. */
   private static final int STAGE = 32;
+
+  /** Many groups, so that a pass over the file makes few system calls. */
+  private static final long AHEAD_BYTES = 1 << 18;
 
   /** Has all of its names. It is set before the file is in a table, and may be dropped. */
   volatile @Nullable NameFilter filter;
@@ -185,6 +189,8 @@ final class NameFile {
     private int group = -1;
     private int count;
     private int next;
+    private long awaitedIndex;
+    private long awaitedRecords;
 
     /** The length of the group's records, or -1 until they have been read. */
     private int length = -1;
@@ -235,12 +241,21 @@ final class NameFile {
     }
 
     void readMapped(int wanted) {
+      awaitedIndex = await(layout.indexAt(wanted, first(wanted)), awaitedIndex);
       readIndex(wanted);
       makeRoom();
       if (start() + length > mapped.byteSize()) throw damaged(group);
+      awaitedRecords = await(start(), awaitedRecords);
       MemorySegment.copy(mapped, JAVA_BYTE, start(), value, 0, length);
       checkRecords();
       rewind();
+    }
+
+    /** Keeps a reader that goes forward behind the pages that are in. Returns where those end. */
+    private long await(long at, long awaited) {
+      if (at + AHEAD_BYTES / 2 <= awaited || at >= mapped.byteSize()) return awaited;
+      Paging.await(mapped, at, Math.min(AHEAD_BYTES, mapped.byteSize() - at));
+      return at + AHEAD_BYTES;
     }
 
     private void readIndex(int wanted) {
