@@ -86,15 +86,19 @@ spec:
         - name: node
           image: *image
           env:
+            - name: CORES
+              valueFrom:
+                resourceFieldRef: {resource: requests.cpu}
             # A container that passes its limit is killed whole. So the engine gets what the node leaves.
-            - {name: CROSSCUT_OPTS, value: "-XX:MaxRAMPercentage=25 -Dcrosscut.oneBudget=true"}
+            - {name: CROSSCUT_OPTS, value: "-XX:MaxRAMPercentage=25 -Dcrosscut.oneBudget=true -XX:ActiveProcessorCount=$(CORES)"}
           ports:
             - {name: https, containerPort: 7400}
             - {name: site, containerPort: 7401}
             - {name: gateway, containerPort: 7402}
           resources: # EDIT: these suit 400 million accounts in nine banks
             requests: {cpu: "4", memory: 16Gi}
-            limits: {cpu: "4", memory: 16Gi}
+            # A limit on CPU would stop the log's threads too, whenever a round has used it up.
+            limits: {memory: 16Gi}
           securityContext: *confined
           # The first start after an upgrade may convert the ledger.
           startupProbe:

@@ -57,6 +57,13 @@ class PackagingTest {
         "\nRestartPreventExitStatus=0\n");
   }
 
+  @Test
+  void noLimitOnCpuStopsTheLogAndTheEngineStillKnowsItsCores() throws IOException {
+    String manifest = Files.readString(MANIFEST);
+    assertTrue(manifest.lines().noneMatch(line -> line.matches(".*limits:.*cpu.*")));
+    assertContains(manifest, "-XX:ActiveProcessorCount=$(CORES)");
+  }
+
   private void pack(Path dir) throws IOException, InterruptedException {
     Path draft = scratch.resolve("draft");
     assertEquals(
