@@ -5,6 +5,7 @@ import static org.crosscut.cli.Commands.notesOf;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ class SettingsTest {
 
       Path disk = Files.move(file.resolveSibling("data"), scratch.resolve("big-disk"));
       edit(file, ": \"data\"", ": \"" + disk + "\"");
+      edit(file, "\"keys\" :", "\"temporary\" : \"../../fast-disk\", \"keys\" :");
       Path hub = new ClusterFolder(dir).config("hub-1");
       edit(hub, "\"flows\"", "\"takeover_after\" : \"PT0S\", \"flows\"");
       succeed("up", dir, "--window-days=30", "--standby");
@@ -55,6 +57,8 @@ class SettingsTest {
           NodeConfig.read(hub).policy(),
           NodeConfig.read(new ClusterFolder(dir).config("standby-1")).policy());
       assertContains(succeed("add-voter", dir, "a"), "a-2 is a voter");
+      assertTrue(Files.isDirectory(dir.resolve("fast-disk/a-1")));
+      assertEquals(dir.resolve("fast-disk/a-1"), NodeConfig.read(file).temporaryFolder());
     } finally {
       succeed("down", dir);
     }

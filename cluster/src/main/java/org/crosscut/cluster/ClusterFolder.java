@@ -76,7 +76,7 @@ public record ClusterFolder(Path path) {
     /** What a new node begins with. */
     OwnSettings of(String node) {
       String data = dataRoot == null ? "data" : dataRoot + "/" + node;
-      return new OwnSettings(data, "keys", bind, audit, capture, policy);
+      return new OwnSettings(data, "keys", bind, audit, capture, policy, null);
     }
   }
 
@@ -333,7 +333,8 @@ public record ClusterFolder(Path path) {
         own.audit(),
         own.capture(),
         own.policy(),
-        new VoterFiles(this, site).voting());
+        new VoterFiles(this, site).voting(),
+        own.temporary());
   }
 
   private static @Nullable String urlOf(Member member) {

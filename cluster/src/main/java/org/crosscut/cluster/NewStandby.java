@@ -106,6 +106,7 @@ public final class NewStandby {
         old.audit(),
         old.capture(),
         old.policy(),
-        old.voting());
+        old.voting(),
+        old.temporary());
   }
 }

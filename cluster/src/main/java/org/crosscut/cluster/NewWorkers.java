@@ -118,7 +118,8 @@ public final class NewWorkers {
         shared.audit(),
         shared.capture(),
         shared.policy(),
-        shared.voting());
+        shared.voting(),
+        shared.temporary());
   }
 
   /** The new node's counterpart of a voter's folder, unless on one host they would be the same. */

@@ -11,16 +11,23 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Policy;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a node.json that its operator may edit. The file alone says what it is, and a command
  * changes only what its options name. The rest follows from the {@link Topology}.
  */
 public record OwnSettings(
-    String data, String keys, String bind, boolean audit, boolean capture, Policy policy) {
+    String data,
+    String keys,
+    String bind,
+    boolean audit,
+    boolean capture,
+    Policy policy,
+    @Nullable String temporary) {
 
   public OwnSettings with(boolean audits, boolean captures, Policy other) {
-    return new OwnSettings(data, keys, bind, audits, captures, other);
+    return new OwnSettings(data, keys, bind, audits, captures, other, temporary);
   }
 
   OwnSettings withChoicesOf(OwnSettings like) {
@@ -47,7 +54,13 @@ public record OwnSettings(
     NodeConfig file = fileAt(folder.config(node));
     return Optional.of(
         new OwnSettings(
-            file.data(), file.keys(), file.bind(), file.audit(), file.capture(), file.policy()));
+            file.data(),
+            file.keys(),
+            file.bind(),
+            file.audit(),
+            file.capture(),
+            file.policy(),
+            file.temporary()));
   }
 
   /** The whole file, with its paths still relative. */

@@ -45,6 +45,8 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
  *     (journal/operating.md).
  * @param voting the voters when this file was written, if one has ever been added or removed. A
  *     later set in the log counts instead.
+ * @param temporary a folder for the files of rounds, if they are not to share the log's disk. It
+ *     may be relative, and several nodes may share it.
  */
 public record NodeConfig(
     int version,
@@ -60,7 +62,8 @@ public record NodeConfig(
     boolean audit,
     boolean capture,
     Policy policy,
-    @Nullable VoterSet voting) {
+    @Nullable VoterSet voting,
+    @Nullable String temporary) {
   public static final int VERSION = 1;
   public static final String HUB = "hub";
   public static final String STANDBY = "standby";
@@ -234,7 +237,7 @@ public record NodeConfig(
   public NodeConfig withMembers(List<Member> all, @Nullable VoterSet voters) {
     return new NodeConfig(
         version, site, name, data, keys, bind, banks, all, gateways, link, audit, capture, policy,
-        voters);
+        voters, temporary);
   }
 
   /** Reads the file, and makes its folders absolute. */
@@ -255,7 +258,10 @@ public record NodeConfig(
         read.audit,
         read.capture,
         read.policy,
-        read.voting);
+        read.voting,
+        read.temporary == null
+            ? null
+            : beside.resolveSibling(read.temporary).normalize().toString());
   }
 
   /** People edit the file, so a misspelled or misplaced setting is refused and not passed over. */
@@ -274,6 +280,11 @@ public record NodeConfig(
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** This node's own folder for what no round's end outlives. */
+  public Path temporaryFolder() {
+    return temporary == null ? Path.of(data) : Path.of(temporary, name);
   }
 
   public Member self() {

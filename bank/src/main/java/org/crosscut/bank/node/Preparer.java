@@ -243,7 +243,7 @@ final class Preparer {
   private void layOut() throws IOException {
     activity = "making a layout";
     long number = voter.state().layoutNumber() + 1;
-    Path draft = node.path(Node.SCRATCH_FOLDER).resolve(LAYOUT);
+    Path draft = node.temporary(Node.SCRATCH_FOLDER).resolve(LAYOUT);
     try {
       Disk.deleteTree(draft);
       Files.createDirectories(draft);

@@ -51,6 +51,7 @@ class UpgradeTest {
             false,
             false,
             NodeConfig.Policy.DEFAULT,
+            null,
             null);
     ledger = new Ledger(folder.resolve("ledger"), BANKS, 0);
     role =

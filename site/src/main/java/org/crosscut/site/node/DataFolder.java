@@ -33,6 +33,7 @@ final class DataFolder {
   static void ready(NodeConfig config) throws IOException {
     Path folder = Disk.createFolder(Path.of(config.data()));
     Disk.keepPrivate(folder);
+    Disk.keepPrivate(Disk.createFolder(config.temporaryFolder()));
     if (config.self().voter()) {
       AuditFloor.check(folder);
       Home.of(config).claim(folder);
@@ -55,6 +56,7 @@ final class DataFolder {
   static void keepPrivate(NodeConfig config) {
     try {
       Disk.keepPrivate(Path.of(config.data()));
+      Disk.keepPrivate(config.temporaryFolder());
     } catch (IOException e) {
       LOG.debug("cannot close {} to others", config.data(), e);
     }

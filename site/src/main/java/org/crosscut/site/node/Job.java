@@ -205,7 +205,7 @@ final class Job<R> {
       this.plan = plan;
       TeamDesk desk =
           new TeamDesk(voter.node().rpc(), plan.desk(), courier::isAborted, this::outgrown);
-      HomeMail home = new HomeMail(attempt.round(), voter.node().path(Node.SCRATCH_FOLDER));
+      HomeMail home = new HomeMail(attempt.round(), voter.node().temporary(Node.SCRATCH_FOLDER));
       var _ = teamEnded.thenRunAsync(home::close, Threads.POOL);
       CourierRelay.serve(desk, courier, home);
       desk.serve(Liaison.BRIEF, (rank, _) -> brief(plan.spec(), Integer.parseInt(rank)));

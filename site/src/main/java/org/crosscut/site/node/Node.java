@@ -53,7 +53,7 @@ public final class Node implements AutoCloseable {
 
   static final String SENT_FOLDER = "sent";
 
-  /** In the data folder, for the temporary files of rounds. */
+  /** In the temporary folder, for the files of engines. */
   public static final String SCRATCH_FOLDER = "scratch";
 
   /** Messages that come before a rank asks for them may fill one such share of the heap. */
@@ -102,7 +102,7 @@ public final class Node implements AutoCloseable {
                             Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
                 credentials));
     long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
-    mesh = new Mesh(rpc, path(SENT_FOLDER), Disk.FLOOR_BYTES, unreadBytes);
+    mesh = new Mesh(rpc, temporary(SENT_FOLDER), Disk.FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc, path("workers"));
     routes = new Routes(rpc);
     engine = own(new Engine(launch, this::tooSmall));
@@ -295,13 +295,18 @@ public final class Node implements AutoCloseable {
         new InetSocketAddress(config.bind(), config.self().gatewayPort()),
         consortium.gateways(),
         config.link() == null ? null : config.link().socket(),
-        path("messages"),
+        temporary("messages"),
         config.capture() ? path("link.capture") : null);
   }
 
   /** A path in this node's data folder. */
   public Path path(String name) {
     return Path.of(config.data(), name);
+  }
+
+  /** A path in its temporary folder. */
+  public Path temporary(String name) {
+    return config.temporaryFolder().resolve(name);
   }
 
   /** Runs a task on a thread of its own, with a pause before each run, until the node closes. */

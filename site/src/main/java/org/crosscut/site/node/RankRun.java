@@ -74,7 +74,7 @@ final class RankRun {
         new Liaison(
             node.rpc(),
             seat,
-            new SentBodies(node.path(Node.SCRATCH_FOLDER)),
+            new SentBodies(node.temporary(Node.SCRATCH_FOLDER)),
             new Porters(node.routes())::fetch,
             leader,
             plan.desk(),

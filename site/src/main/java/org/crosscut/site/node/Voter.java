@@ -112,7 +112,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     log.watch(folder, FolderUse.SYNCED, FolderUse.REMADE);
     log.watch(node.gatewayConfig().spool(), FolderUse.REMADE);
     for (String name : List.of(Node.SENT_FOLDER, Node.SCRATCH_FOLDER)) {
-      log.watch(node.path(name), FolderUse.REMADE, FolderUse.OPTIONAL);
+      log.watch(node.temporary(name), FolderUse.REMADE, FolderUse.OPTIONAL);
     }
     servedState =
         node.own(new ServedState<>(role.rounds()::get, log::caughtUp, log::awaitCurrent, files));

@@ -66,6 +66,7 @@ class MembersTest {
         false,
         false,
         NodeConfig.Policy.DEFAULT,
+        null,
         null);
   }
 }

@@ -38,6 +38,7 @@ class PoliciesTest {
                 false,
                 false,
                 window(2),
+                null,
                 null),
             () -> VoterSet.first(List.of("a", "b", "c")));
     assertEquals(0, policies.windowDays());
