@@ -3,6 +3,7 @@ package org.crosscut.cli;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -128,6 +129,14 @@ final class StatusCommand extends FolderAction {
     }
     if (!status.unreachable().isEmpty()) {
       notes.add("cannot reach " + String.join(", ", status.unreachable()));
+    }
+    if (status.slowLinks() != null) {
+      status
+          .slowLinks()
+          .forEach((site, bits) ->
+              notes.add(
+                  String.format(
+                      Locale.ROOT, "the link to %s is slow: %.1f Mbit/s", site, bits / 1e6)));
     }
     return String.join("; ", notes);
   }

@@ -151,7 +151,8 @@ record TimelineTables(Timeline timeline, Terminal terminal) {
                 time(site.silentSeconds()),
                 scaled("%.0f", site.roundTripSeconds(), 1e3),
                 scaled("%.2f", site.uploadedBytes(), 1e-6),
-                scaled("%.2f", site.bitsPerSecond(), 1e-6)));
+                scaled("%.2f", site.bitsPerSecond(), 1e-6)
+                    + (Boolean.TRUE.equals(site.slowLink()) ? " (slow)" : "")));
     return table;
   }
 

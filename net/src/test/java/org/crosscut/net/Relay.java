@@ -1,10 +1,13 @@
 package org.crosscut.net;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +29,7 @@ public final class Relay implements AutoCloseable {
   private final List<AtomicLong> bytesOfConnections = new CopyOnWriteArrayList<>();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile @Nullable AtomicLong starved;
+  private volatile Duration pause = Duration.ZERO;
 
   public Relay(Supplier<InetSocketAddress> target, BooleanSupplier blocked) throws IOException {
     this.target = target;
@@ -44,6 +48,23 @@ public final class Relay implements AutoCloseable {
 
   public void starveNone() {
     starved = null;
+  }
+
+  /** Has each connection pause after each read, as if it alone were slow. */
+  public void pauseEach(Duration length) {
+    pause = length;
+  }
+
+  public long openConnections() {
+    return sockets.stream().filter(socket -> !socket.isClosed()).count();
+  }
+
+  /** Closes the newest connection if it has carried more than so many bytes, and says whether. */
+  public boolean breakNewestBeyond(long bytes) {
+    int newest = bytesOfConnections.size() - 1;
+    if (bytesOfConnections.get(newest).get() <= bytes) return false;
+    assertDoesNotThrow(sockets.get(newest)::close);
+    return true;
   }
 
   /** Closes the connections that are open, with whatever is on its way in them. */
@@ -85,6 +106,7 @@ public final class Relay implements AutoCloseable {
           LockSupport.parkNanos(2_000_000);
         }
         to.getOutputStream().write(buffer, 0, count);
+        LockSupport.parkNanos(pause.toNanos());
       }
       return true;
     }

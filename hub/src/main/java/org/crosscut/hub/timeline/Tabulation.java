@@ -85,6 +85,7 @@ record Tabulation(
             .orElse(null),
         upload.map(Sheet.Upload::bytes).orElse(null),
         upload.map(it -> Byte.SIZE * it.bytesPerSecond()).filter(rate -> rate > 0).orElse(null),
+        upload.map(Sheet.Upload::wasSlow).orElse(null),
         stages.stream().map(stage -> stage(stage, sheet != null)).toList());
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -54,6 +55,10 @@ import org.slf4j.LoggerFactory;
 final class Connector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final int REDIAL_MILLIS = 200;
+
+  /** Spreads the handshakes of extra lanes over about a second. */
+  private static final int BETWEEN_DIALS_MILLIS = 3;
+
   private static final int MOST_SPREAD_MILLIS = 10_000;
   private static final int MAX_RINGING_CALLS = 4096;
   private static final int MOST_CARD_CALLS = 4;
@@ -205,6 +210,11 @@ final class Connector implements AutoCloseable {
     listener.close();
   }
 
+  /** The link process loses nothing, and a light session has too little to send. */
+  boolean mayWiden(int site) {
+    return config.link() == null && !(isLight(site) && isLight(credentials.site()));
+  }
+
   private boolean isLight(int site) {
     return crowd && !isHub(site);
   }
@@ -241,6 +251,11 @@ final class Connector implements AutoCloseable {
       Packet left = Packet.readFrom(connection);
       if (left instanceof Packet.Carded card) peers.apply(site).takeCard(card);
       if (left instanceof Packet.Signal note) peers.apply(site).takeNote(note);
+    } else if (ExtraLane.isOne(hello.lane())) {
+      Peer peer = peers.apply(site);
+      // One that comes late must not bring its session back.
+      Session session = peer.known(hello.session()).orElseThrow(ConnectException::new);
+      new ExtraLane(session, peer.mail(), hello.lane(), () -> true).run(socket, connection);
     } else {
       peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
     }
@@ -350,11 +365,44 @@ final class Connector implements AutoCloseable {
         return runLane(route, session, hello);
       });
     }
+    if (mayWiden(route.to())) work.add(() -> keepWide(route, session));
     try {
       return threadsFor(route.to()).invokeAll(work).stream()
           .anyMatch(lane -> lane.state() != Future.State.SUCCESS || lane.resultNow());
     } finally {
       peer.forget(session);
+    }
+  }
+
+  /** Dials extra lanes until the session ends. The other lanes tell of any refusal. */
+  private boolean keepWide(Route route, Session session) throws InterruptedException {
+    while (true) {
+      int place = session.width().takePlace();
+      if (place < 0) return false;
+      Threads.LIGHT.execute(() -> runExtraLane(route, session, place));
+      Thread.sleep(BETWEEN_DIALS_MILLIS);
+    }
+  }
+
+  /** One that cannot be opened costs the session nothing. */
+  private void runExtraLane(Route route, Session session, int place) {
+    RawSocket socket = new RawSocket();
+    Runnable closer = socket::close;
+    session.onClose(closer);
+    try (socket) {
+      socket.useSmallBuffers();
+      Connection connection = dial(route, socket, session.id());
+      int lane = place < ExtraLane.HERALDS ? ExtraLane.HERALD : ExtraLane.CARRIER;
+      new Packet.Hello(session.id(), lane).writeTo(connection);
+      new ExtraLane(
+              session, peers.apply(route.to()).mail(), lane, () -> session.width().wants(place))
+          .run(socket, connection);
+    } catch (IOException | FormatException | InterruptedException e) {
+      LOG.debug("an extra lane to site {} ended: {}", route.to(), e.toString());
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10 * REDIAL_MILLIS));
+    } finally {
+      session.withdraw(closer);
+      session.width().leavePlace(place);
     }
   }
 

@@ -97,6 +97,7 @@ public final class Gateway implements AutoCloseable {
           for (Peer peer : peers.values()) {
             peer.turnAway(node -> credentials.isRevoked(peer.site(), node));
             peer.tick();
+            peer.widen(meter.sent(peer.site()), connector.mayWiden(peer.site()));
             leaveCardIfDue(peer);
             if (peer.reachable()) credentials.handshakes().accepted(peer.site());
           }
@@ -238,6 +239,13 @@ public final class Gateway implements AutoCloseable {
   /** Whether the site has a leader that is connected and, if this node is active, answering. */
   public boolean reachable(int site) {
     return peers.containsKey(site) && peer(site).reachable();
+  }
+
+  /** By site, of the links on which this leader's newest round has had a lasting backlog. */
+  public Map<Integer, Pace> paces() {
+    Map<Integer, Pace> paces = new TreeMap<>();
+    peers.forEach((site, peer) -> peer.pace().ifPresent(pace -> paces.put(site, pace)));
+    return paces;
   }
 
   /** How many lanes to the site's porters are ready for parcels. */

@@ -43,6 +43,7 @@ final class Mail {
   private @Nullable IOException outboxFailure;
   private Detours detours = new Detours(0);
   private final List<String> porterLanes = new ArrayList<>();
+  private int carriers;
   private long roundsOver;
   private long wantsAllOf;
   private int streamsUsed;
@@ -202,6 +203,28 @@ final class Mail {
     return outbox == null ? 0 : outbox.unsentBytes();
   }
 
+  /** What could leave now, or -1 if this node has no round to send in. */
+  synchronized long backlogBytes() {
+    if (outbox == null) return -1;
+    return route != null && isDue(route) ? outbox.unsentBytes() : 0;
+  }
+
+  /** How many {@link ExtraLane}s take chunks. */
+  synchronized int carriers() {
+    return carriers;
+  }
+
+  synchronized void countCarriers(int more) {
+    boolean wasLossy = isLossy();
+    carriers += more;
+    if (wasLossy && !isLossy()) notifyAll();
+  }
+
+  /** The first lanes and the porters' then take nothing: they would sit on it for many seconds. */
+  private boolean isLossy() {
+    return carriers > Widening.TRIAL_LANES;
+  }
+
   /**
    * Waits until the session is the route and there is something to send. Returns null instead
    * whenever the lane has {@code otherWork}, which it announces by {@link #wakeLanes}.
@@ -220,7 +243,9 @@ final class Mail {
 
   /** Beside porters the hub's leader keeps one busy lane, to carry signals through a full link. */
   private boolean isSpared(int lane) {
-    return lane > Session.CONTROL_LANE + 1 && porterLanes.stream().anyMatch(detours::trusts);
+    if (ExtraLane.isOne(lane)) return lane == ExtraLane.HERALD;
+    return isLossy()
+        || (lane > Session.CONTROL_LANE + 1 && porterLanes.stream().anyMatch(detours::trusts));
   }
 
   /** The next chunk for the session, if there is one now. */
@@ -254,8 +279,8 @@ final class Mail {
       long offset;
       synchronized (this) {
         open = outboxIn(round);
-        label =
-            open != null && route != null && detours.trusts(porter) ? open.peekParcel(terms) : null;
+        boolean mayTake = route != null && !isLossy() && detours.trusts(porter);
+        label = open != null && mayTake ? open.peekParcel(terms) : null;
         if (open == null || label == null || !allowance.take(label.body().length())) {
           wait();
           continue;

@@ -17,8 +17,10 @@ import org.crosscut.net.socket.Connection;
  *
  * <pre>
  * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card | Retired | Post
+ *        | Farewell
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
- * State   = 1:u8 active:u8 term:varint probe:u8 Position   a body, which 0.6 overlooks, invites posts
+ * State   = 1:u8 active:u8 term:varint probe:u8 Position   a body, which 0.6 overlooks, invites posts.
+ *                                                      It is 1 + the extra lanes wished for, or 0
  * Signal  = 2:u8 number:varint                         its body is in {@link Shorthand}
  * Holding = 3:u8 round:varint wantsAll:u8
  * Chunk   = 4:u8 Position Part
@@ -28,6 +30,7 @@ import org.crosscut.net.socket.Connection;
  * Card    = 9:u8 changed:u8 count:varint (host:string port:varint){count}
  * Retired = 10:u8                                      all that a retired dialler is sent
  * Post    = 11:u8                                      on lane 0, with a body
+ * Farewell = 12:u8                                     last on an {@link ExtraLane}, each way
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
@@ -100,9 +103,14 @@ sealed interface Packet {
    * in return.
    *
    * @param takesPosts false from release 0.6, which would end the session at one
+   * @param lanes how many extra ones the sender wishes for, or {@link Width#FIXED}
    */
-  record State(boolean active, long term, boolean probe, Position lacks, boolean takesPosts)
+  record State(
+      boolean active, long term, boolean probe, Position lacks, boolean takesPosts, int lanes)
       implements Packet {}
+
+  /** Nothing more comes by this lane, and the session goes on. */
+  record Farewell() implements Packet {}
 
   /** A message that belongs to no round. Unlike a signal, no later one takes its place. */
   record Post(byte[] body) implements Packet {}
@@ -181,7 +189,10 @@ sealed interface Packet {
     return switch (this) {
       case Signal signal -> signal.body();
       case Post post -> post.body();
-      case State state -> new byte[state.takesPosts() ? 1 : 0];
+      case State state ->
+          state.takesPosts()
+              ? new ByteWriter().writeVarInt(state.lanes() + 1).toArray()
+              : new byte[0];
       case Chunk chunk -> chunk.bytes();
       case Parcel parcel -> parcel.bytes();
       case Holding holding -> {
@@ -189,7 +200,7 @@ sealed interface Packet {
         holding.bodies().forEach(body -> write(out, body));
         yield out.toArray();
       }
-      case Hello _, Lost _, Terms _, Carded _, Retired _ -> new byte[0];
+      case Hello _, Lost _, Terms _, Carded _, Retired _, Farewell _ -> new byte[0];
     };
   }
 
@@ -212,6 +223,7 @@ sealed interface Packet {
       case Carded(Card card) -> card.write(out.writeByte(9));
       case Retired _ -> out.writeByte(10);
       case Post _ -> out.writeByte(11);
+      case Farewell _ -> out.writeByte(12);
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
@@ -249,7 +261,8 @@ sealed interface Packet {
                   in.readVarLong(),
                   in.readBoolean(),
                   position(in),
-                  body.length > 0);
+                  body.length > 0,
+                  body.length > 0 ? new ByteReader(body).readVarInt() - 1 : Width.FIXED);
           case 2 -> new Signal(in.readVarLong(), body);
           case 3 ->
               new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
@@ -260,6 +273,7 @@ sealed interface Packet {
           case 7 -> new Terms(in.readVarInt());
           case 10 -> new Retired();
           case 11 -> new Post(body);
+          case 12 -> new Farewell();
           default -> throw new FormatException("no packet has the kind " + kind);
         };
     in.expectEnd();

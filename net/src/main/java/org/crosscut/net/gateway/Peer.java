@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -77,6 +78,7 @@ final class Peer {
   private byte @Nullable [] unsentSignal;
   private @Nullable Card ownCard;
   private int uncalledTicks;
+  private final Widening widening = new Widening();
   private boolean active;
   private long ownTerm;
   private long highestTerm;
@@ -122,10 +124,11 @@ final class Peer {
 
   /** The session that a new lane belongs to. A new session replaces the node's earlier one. */
   synchronized Session attach(String node, long sessionId) {
-    for (Session known : List.copyOf(voters.keySet())) {
-      if (known.id() == sessionId) return known;
-    }
-    return attach(node, new Session(sessionId, this));
+    return known(sessionId).orElseGet(() -> attach(node, new Session(sessionId, this)));
+  }
+
+  synchronized Optional<Session> known(long sessionId) {
+    return voters.keySet().stream().filter(session -> session.id() == sessionId).findAny();
   }
 
   synchronized Session attach(String node, Session session) {
@@ -166,7 +169,9 @@ final class Peer {
   synchronized void signal(byte[] body) {
     if (!active) return;
     unsentSignal = leader == null ? body : null;
-    if (leader != null) send(leader, leader.number(body));
+    if (leader == null) return;
+    send(leader, leader.number(body));
+    if (leader.width().wants(0)) mail.wakeLanes();
   }
 
   /** As {@link Gateway#line}. */
@@ -298,6 +303,25 @@ final class Peer {
     }
   }
 
+  /**
+   * Counts a tick for the session's extra lanes, which last until the round is over.
+   *
+   * @param sentBytes all that has ever been written for the site
+   * @param mayWiden if not, the link is only measured
+   */
+  synchronized void widen(long sentBytes, boolean mayWiden) {
+    int mostLanes =
+        mayWiden && leader != null && !leader.width().isFixed() ? Widening.MOST_LANES : 0;
+    widening.tick(mail.backlogBytes(), sentBytes, mail.carriers(), mostLanes);
+    if (leader == null || !leader.width().wish(widening.lanes())) return;
+    sendState(leader, false);
+    mail.wakeLanes();
+  }
+
+  synchronized Optional<Pace> pace() {
+    return active ? widening.pace() : Optional.empty();
+  }
+
   /** Ends the sessions of the nodes that their site has retired since they shook hands. */
   synchronized void turnAway(Predicate<String> isRetired) {
     Map.copyOf(voters)
@@ -344,6 +368,7 @@ final class Peer {
     Voter voter = voters.get(from);
     if (voter == null) return;
     voters.put(from, new Voter(voter.node(), state));
+    if (from.width().hearWish(state.lanes())) mail.wakeLanes();
     if (state.probe()) sendState(from, false);
     if (!state.active()) {
       if (from == leader) loseLeader();
@@ -351,6 +376,7 @@ final class Peer {
       highestTerm = state.term();
       leader = from;
       leadersSeen++;
+      widening.narrow();
       mail.reroute(from, state.lacks());
       announceHeldBodies();
       if (unsentSignal != null) signal(unsentSignal);
@@ -372,7 +398,7 @@ final class Peer {
   }
 
   private void sendState(Session session, boolean probe) {
-    send(session, new State(active, ownTerm, probe, mail.lacks(), true));
+    send(session, new State(active, ownTerm, probe, mail.lacks(), true, session.width().own()));
   }
 
   private void send(Session session, Packet packet) {

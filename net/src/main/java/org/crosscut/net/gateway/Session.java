@@ -14,7 +14,7 @@ import org.crosscut.net.socket.Threads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The connections, or lanes, to one voter of another site. They live and die together. */
+/** The connections, or lanes, to one voter of another site. They die together. */
 final class Session {
   static final int CONTROL_LANE = 0;
 
@@ -43,6 +43,7 @@ final class Session {
   private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
   private final CountDownLatch bulkOrEnd = new CountDownLatch(1);
   private final CountDownLatch answerOrEnd = new CountDownLatch(1);
+  private final Width width = new Width();
   private boolean closed;
   private volatile boolean answered;
 
@@ -53,6 +54,10 @@ final class Session {
 
   long id() {
     return id;
+  }
+
+  Width width() {
+    return width;
   }
 
   /** Whether the far end has shown by a packet that it accepts this end. */
@@ -131,17 +136,20 @@ final class Session {
         Packet packet = shorthand.expand(Packet.readFrom(connection));
         answered = !(packet instanceof Packet.Retired);
         if (answered) answerOrEnd.countDown();
-        silentTicks.set(0);
-        boolean isChunk = packet instanceof Packet.Chunk;
-        if (controls && !isChunk) resetSilence();
-        peer.received(this, packet);
+        if (controls && !(packet instanceof Packet.Chunk)) resetSilence();
+        received(packet);
         bulk.received(packet);
-        giveWayAfter(packet);
       }
     } finally {
       close();
       peer.forget(this);
     }
+  }
+
+  void received(Packet packet) {
+    silentTicks.set(0);
+    peer.received(this, packet);
+    giveWayAfter(packet);
   }
 
   /** Runs the action when the session closes, or now if it has. */
@@ -153,8 +161,13 @@ final class Session {
     }
   }
 
+  synchronized void withdraw(Runnable closer) {
+    closers.remove(closer);
+  }
+
   synchronized void close() {
     closed = true;
+    width.close();
     answerOrEnd.countDown();
     bulkOrEnd.countDown();
     closers.forEach(Runnable::run);
@@ -201,7 +214,7 @@ final class Session {
 
   /** Nothing preempts a virtual thread, and a lane that is never idle would keep its carrier. */
   @SuppressWarnings("ThreadPriorityCheck")
-  private static void giveWayAfter(Packet packet) {
+  static void giveWayAfter(Packet packet) {
     if (packet instanceof Packet.Chunk && Thread.currentThread().isVirtual()) Thread.yield();
   }
 }

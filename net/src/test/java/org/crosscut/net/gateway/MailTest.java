@@ -192,8 +192,10 @@ class MailTest {
     for (Packet packet :
         List.of(
             new Packet.Hello(-5, 2),
-            new Packet.State(true, 9, false, position, true),
-            new Packet.State(true, 9, false, position, false),
+            new Packet.State(true, 9, false, position, true, 300),
+            new Packet.State(true, 9, false, position, true, Width.FIXED),
+            new Packet.Farewell(),
+            new Packet.State(true, 9, false, position, false, Width.FIXED),
             new Packet.Signal(300, none),
             new Packet.Holding(7, List.of(LABEL.body(), LABEL.body())),
             new Chunk(position, new Packet.Opening(LABEL), none),

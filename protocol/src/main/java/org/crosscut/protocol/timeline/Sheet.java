@@ -96,7 +96,23 @@ public record Sheet(
    *
    * @param bytesPerSecond the best that lasted, or 0 if none did
    */
-  public record Upload(long bytes, long bytesPerSecond) {}
+  public record Upload(long bytes, long bytesPerSecond) {
+    /** Half of the 200 Mbit/s that a link should have. */
+    private static final long LEAST_BYTES_A_SECOND = 12_500_000;
+
+    /** A shorter one hardly holds its round up, and may only have been made slowly. */
+    private static final int LEAST_SLOW_SECONDS = 10;
+
+    public static boolean isSlow(long bytesPerSecond) {
+      return bytesPerSecond < LEAST_BYTES_A_SECOND;
+    }
+
+    public boolean wasSlow() {
+      return bytesPerSecond > 0
+          && isSlow(bytesPerSecond)
+          && bytes > LEAST_SLOW_SECONDS * bytesPerSecond;
+    }
+  }
 
   public Sheet shifted(long millis) {
     List<Stage> moved = stages.stream().map(stage -> stage.shifted(millis)).toList();

@@ -45,6 +45,7 @@ public record Timeline(
       @Nullable Double roundTripSeconds,
       @Nullable Long uploadedBytes,
       @Nullable Long bitsPerSecond,
+      @Nullable Boolean slowLink,
       List<Stage> stages) {}
 
   /** One stage at one site. Each spell is a start and an end. */

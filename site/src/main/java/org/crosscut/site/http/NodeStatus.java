@@ -1,6 +1,7 @@
 package org.crosscut.site.http;
 
 import java.util.List;
+import java.util.Map;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Troubles.Trouble;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param staleBecause the first cause of the stale mark, as the OpenAPI description lists them
  * @param refusal if that is a refused round, the hub's reason, as far as it is known
  * @param unreachable other sites
+ * @param slowLinks at the leader, by site: the bits a second of each link that was slow in the
+ *     newest round. Absent before release 0.7.
  * @param members this site's nodes, with the workers that have joined
  * @param down this site's nodes that do not answer its leader
  * @param troubles what an operator must mend here, since it stops ingest or rounds or soon will
@@ -39,6 +42,7 @@ public record NodeStatus(
     @Nullable String staleBecause,
     @Nullable String refusal,
     List<String> unreachable,
+    @Nullable Map<String, Long> slowLinks,
     @Nullable List<String> members,
     List<String> down,
     List<Trouble> troubles,

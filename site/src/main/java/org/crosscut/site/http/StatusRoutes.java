@@ -2,7 +2,9 @@ package org.crosscut.site.http;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.crosscut.base.Release;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.protocol.control.HubSite;
@@ -74,6 +76,18 @@ public final class StatusRoutes {
     return !behind && health != null && health.refused() ? "refused" : "catching_up";
   }
 
+  private static Map<String, Long> slowLinks(Voter<?, ?, ?> voter) {
+    Map<String, Long> rates = new TreeMap<>();
+    voter
+        .gateway()
+        .paces()
+        .forEach((site, pace) -> {
+          if (pace.isSlow())
+            rates.put(voter.node().consortium().nameOf(site), pace.bitsPerSecond());
+        });
+    return rates;
+  }
+
   private static NodeStatus status(Voter<?, ?, ?> voter, NodeStatus.@Nullable Traces traces) {
     NodeConfig config = voter.node().config();
 
@@ -95,6 +109,7 @@ public final class StatusRoutes {
             .flatMap(b -> b.health().unreachable().stream())
             .map(voter.node().consortium()::nameOf)
             .toList(),
+        slowLinks(voter),
         voter.node().members().stream().map(NodeConfig.Member::name).toList(),
         voter.tenure().map(Tenure::down).or(() -> told.map(Bulletin::down)).orElse(List.of()),
         voter.node().troubles().current(),

@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.crosscut.base.files.Disk;
+import org.crosscut.net.gateway.Pace;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Health;
@@ -92,6 +94,21 @@ public final class VoterMetrics {
         "Bytes received from another site, with TLS, retries and heartbeats.",
         "peer",
         () -> byPeer(voter.gateway().meter()::received));
+    metrics.gauges(
+        "link_backlog_bits_per_second",
+        "At the leader: how fast a backlog left for another site in the newest round, or 0.",
+        "peer",
+        () -> byPace(Pace::bitsPerSecond));
+    metrics.gauges(
+        "link_extra_lanes",
+        "The connections that were then worth adding. Any show that the link loses packets.",
+        "peer",
+        () -> byPace(Pace::extraLanes));
+  }
+
+  private Map<String, Long> byPace(ToLongFunction<Pace> value) {
+    Map<Integer, Pace> paces = voter.gateway().paces();
+    return byPeer(site -> value.applyAsLong(paces.getOrDefault(site, new Pace(0, 0))));
   }
 
   private int standingBy() {

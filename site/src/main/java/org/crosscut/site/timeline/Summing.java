@@ -109,8 +109,9 @@ final class Summing {
   }
 
   /**
-   * The hub's voters share an upload, so the link's rate is that of their sum. The best window may
-   * be a reader that catches up, so the next two must agree.
+   * The hub's voters share an upload, so the link's rate is that of their sum. The best windows may
+   * be readers that catch up, so it is the best after the first that the next bears out. Those that
+   * are passed over must be the smaller part of the upload.
    */
   private Sheet.Upload upload(int bank) {
     ToLongFunction<Page.Reading> total = at -> at.received().getOrDefault(bank, 0L);
@@ -122,8 +123,15 @@ final class Summing {
             .sorted(Comparator.reverseOrder())
             .mapToLong(Long::longValue)
             .toArray();
-    boolean full = best[2] >= Math.max(LEAST_WINDOW_BYTES, PLATEAU * best[1]);
-    return new Sheet.Upload(growth(whole, total), full ? best[1] * 1000 / window : 0);
+    long bytes = growth(whole, total);
+    long passedOver = 0;
+    for (int at = 1; at + 1 < best.length && 2 * passedOver <= bytes; at++) {
+      if (best[at + 1] >= Math.max(LEAST_WINDOW_BYTES, PLATEAU * best[at])) {
+        return new Sheet.Upload(bytes, best[at] * 1000 / window);
+      }
+      passedOver += best[at] + (at == 1 ? best[0] : 0);
+    }
+    return new Sheet.Upload(bytes, 0);
   }
 
   private long growth(Spell during, ToLongFunction<Page.Reading> total) {

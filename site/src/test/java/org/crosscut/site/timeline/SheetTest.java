@@ -90,6 +90,22 @@ class SheetTest {
   }
 
   @Test
+  void readersThatCatchUpHideNoRate() {
+    LongUnaryOperator bursts =
+        millis ->
+            1000 * Math.clamp(millis, 0, 30_000)
+                + (millis > 5200 ? 3_000_000 : 0)
+                + (millis > 9200 ? 2_000_000 : 0)
+                + (millis > 15_200 ? 1_000_000 : 0);
+    Sheet.Upload upload =
+        sum(copy("a", readings(0, 40_000, Use.NO_WORK, bursts), 40_000, 0)).uploads().get(0);
+    assertEquals(new Sheet.Upload(36_000_000, 1_000_000), upload);
+    assertTrue(new Sheet.Upload(36_000_000, 1_000_000).wasSlow());
+    assertFalse(new Sheet.Upload(800_000_000, 24_000_000).wasSlow());
+    assertFalse(new Sheet.Upload(2_000_000, 1_000_000).wasSlow());
+  }
+
+  @Test
   void onlyTheCoresThatTheNodeMayUseCount() {
     Cores.Ticks ticks =
         Cores.Ticks.parse(

@@ -148,6 +148,12 @@ function sites(timeline) {
       figure('Silent', 'silent_seconds', seconds),
       figure('Round trip', 'round_trip_seconds', (value) => `${count(1000 * value)} ms`),
       figure('To the hub', 'uploaded_bytes', bytes),
+      {
+        title: 'Link',
+        numeric: true,
+        cell: ([, site]) =>
+          optional(site.bits_per_second, (bits) => `${(bits / 1e6).toFixed(1)} Mbit/s${site.slow_link ? ' (slow)' : ''}`),
+      },
     ],
     Object.entries(timeline.sites),
   );
