@@ -71,7 +71,7 @@ final class Liaison implements Courier {
 
     Line(String leader, String desk) {
       this.desk = desk;
-      calls = new TeamCalls(rpc, leader, desk);
+      calls = new TeamCalls(rpc, leader, desk, TeamCalls.PATIENCE);
       relay = new CourierRelay(calls, seat.id(), porters, this::failed);
     }
 

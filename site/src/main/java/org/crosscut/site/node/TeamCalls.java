@@ -17,8 +17,9 @@ import org.crosscut.net.socket.Threads;
 
 /**
  * A rank's calls to one {@link TeamDesk}. Each is harmless if made twice, so it is repeated until
- * it is answered or these calls are stopped, and has no time limit: the leader replaces a seat that
- * cannot reach it.
+ * it is answered or these calls are stopped: the leader replaces a seat that cannot reach it. One
+ * connection may go silent on a route that works, so a try is abandoned in time, each later than
+ * the last.
  *
  * <pre>
  * Tag = desk, space, the method's own arguments
@@ -26,6 +27,9 @@ import org.crosscut.net.socket.Threads;
  */
 final class TeamCalls {
   static final byte[] NOTHING = {};
+
+  /** For the first try of a call. */
+  static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration NO_LIMIT = Duration.ofDays(365);
   private static final Executor AFTER_A_PAUSE =
@@ -38,14 +42,16 @@ final class TeamCalls {
   private final Rpc rpc;
   private final String leader;
   private final String desk;
+  private final Duration patience;
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Set<CompletableFuture<byte[]>> open = ConcurrentHashMap.newKeySet();
   private final LongAdder answers = new LongAdder();
 
-  TeamCalls(Rpc rpc, String leader, String desk) {
+  TeamCalls(Rpc rpc, String leader, String desk, Duration patience) {
     this.rpc = rpc;
     this.leader = leader;
     this.desk = desk;
+    this.patience = leader.equals(rpc.self()) ? NO_LIMIT : patience;
   }
 
   /** Fails with {@link Refusal} if the service threw one, and otherwise with {@link Aborted}. */
@@ -54,7 +60,7 @@ final class TeamCalls {
     open.add(result);
     var _ = result.whenComplete((_, _) -> open.remove(result));
     if (stopped.isDone()) result.completeExceptionally(new Aborted(stopped.join()));
-    tryOnce(method, desk + ' ' + arguments, body, result);
+    tryOnce(method, desk + ' ' + arguments, body, patience, result);
     return result;
   }
 
@@ -104,9 +110,10 @@ final class TeamCalls {
     open.forEach(call -> call.completeExceptionally(new Aborted(stopped.join())));
   }
 
-  private void tryOnce(String method, String tag, byte[] body, CompletableFuture<byte[]> result) {
+  private void tryOnce(String method, String tag, byte[] body, Duration limit, CompletableFuture<byte[]> result) {
     if (result.isDone()) return;
-    CompletableFuture<byte[]> call = rpc.call(leader, method, tag, body, NO_LIMIT);
+    long dueMillis = Node.monotonicMillis() + limit.toMillis();
+    CompletableFuture<byte[]> call = rpc.call(leader, method, tag, body, limit);
     var _ = result.whenComplete((_, _) -> call.cancel(false));
     var _ =
         call.whenComplete((reply, failure) -> {
@@ -120,7 +127,8 @@ final class TeamCalls {
             result.completeExceptionally(
                 thrown.isRefusal() ? new Refusal(reason) : new Aborted(reason));
           } else {
-            AFTER_A_PAUSE.execute(() -> tryOnce(method, tag, body, result));
+            Duration next = Node.monotonicMillis() < dueMillis ? limit : limit.plus(patience);
+            AFTER_A_PAUSE.execute(() -> tryOnce(method, tag, body, next, result));
           }
         });
   }
