@@ -56,7 +56,12 @@ public final class Background {
 
   /** Whether any such thread is computing or using a disk at this moment, rather than waiting. */
   public static boolean isAtWork() {
-    return THREADS.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
+    return atWork() > 0;
+  }
+
+  /** How many are. */
+  public static long atWork() {
+    return THREADS.stream().filter(thread -> thread.getState() == Thread.State.RUNNABLE).count();
   }
 
   /** Some may have ended. */

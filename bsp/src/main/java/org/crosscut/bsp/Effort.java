@@ -9,6 +9,10 @@ package org.crosscut.bsp;
 public record Effort(long exchanges, long messages, long sentBytes, long waitedNanos) {
   public static final Effort NONE = new Effort(0, 0, 0, 0);
 
+  public Effort plus(Effort other) {
+    return since(NONE.since(other));
+  }
+
   /** What was spent after {@code earlier}. */
   public Effort since(Effort earlier) {
     return new Effort(

@@ -37,6 +37,11 @@ public final class SteppedTeam implements Team {
   }
 
   @Override
+  public int hostOf(int part) {
+    return wires.hostOf(part);
+  }
+
+  @Override
   public byte[][] exchange(byte[][] toEachRank) {
     return exchange(toEachRank, new long[0]);
   }

@@ -16,6 +16,11 @@ public interface Wires {
 
   int size();
 
+  /** As {@link Team#hostOf}. */
+  default int hostOf(int part) {
+    return part % size();
+  }
+
   /** Never waits for the other rank. */
   void send(int to, Message message);
 

@@ -141,7 +141,7 @@ public final class BankNode {
           case WHOLE -> round.runAlone(folder).encode();
           case SPEAKER -> round.speak().encode();
           case RANGE -> {
-            round.runRange(rank.team(), rank.isDeserted(), rank.untilDeserted(), folder);
+            round.runRange(rank.team(), rank.survivors(), rank.untilDeserted(), folder);
             yield new byte[0];
           }
         };

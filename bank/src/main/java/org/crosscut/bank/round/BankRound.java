@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.crosscut.bank.flows.FlowSearch;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.Shares;
@@ -12,8 +13,8 @@ import org.crosscut.protocol.flows.Parcels;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bank's round. Its <em>speaker</em> searches for flows, and hands in the result. One or two
- * {@link Range}s do all else.
+ * A bank's round. Its <em>speaker</em> searches for flows, and hands in the result. Its {@link
+ * Range}s do all else.
  *
  * <p>What the bank sends follows from the cut, the brief and what it receives, however it is
  * seated. So any part can be run again, anywhere. A {@code Refusal} at any seat ends the round.
@@ -33,7 +34,7 @@ public record BankRound(
    */
   public BankResult runAlone(Shares.@Nullable Folder standing) {
     expectFlows();
-    try (Range range = new Range(this, Team.SOLO, () -> false, courier, standing)) {
+    try (Range range = new Range(this, Team.SOLO, Optional::empty, courier, standing)) {
       range.upload(true);
       try (FlowSearch flows = searchFlows()) {
         return range.step(range::conclude).orElseThrow().withFlows(flows.await());
@@ -54,15 +55,16 @@ public record BankRound(
   /**
    * A range's seat. Collective.
    *
-   * @param isDeserted whether the team has failed because the other range has left for good
-   * @param untilDeserted the courier, but its waits then end
+   * @param survivors after a failure, a new team of the ranges that remain, if any has left for
+   *     good
+   * @param untilDeserted the courier, but its waits end when one leaves
    */
   public void runRange(
       Team ranges,
-      BooleanSupplier isDeserted,
+      Supplier<Optional<Team>> survivors,
       Courier untilDeserted,
       Shares.@Nullable Folder standing) {
-    try (Range range = new Range(this, ranges, isDeserted, untilDeserted, standing)) {
+    try (Range range = new Range(this, ranges, survivors, untilDeserted, standing)) {
       range.upload(false);
       var _ =
           range.step(share -> {

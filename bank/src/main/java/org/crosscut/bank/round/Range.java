@@ -1,8 +1,9 @@
 package org.crosscut.bank.round;
 
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.LedgerSource;
@@ -15,6 +16,7 @@ import org.crosscut.bank.round.names.Numbers;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.files.SpareMemory;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -24,15 +26,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One range's way through a round's three <em>steps</em>: the rates, the sample and the close. Each
- * ends in objects that both ranges have in their heaps, and once the leader has all that both have
- * sent. So if the other leaves, this one builds the whole share, and repeats only the present step.
+ * ends in objects that every range has in its heap, and once the leader has all that they have
+ * sent. So if one leaves, the others share its districts, and repeat only the present step.
  */
 final class Range implements AutoCloseable {
   private final BankRound round;
-  private final BooleanSupplier isDeserted;
+  private final Supplier<Optional<Team>> survivors;
   private final Courier untilDeserted;
   private final Shares.@Nullable Folder standing;
   private Team team;
+  private int stepsEnded;
   private @Nullable Share share;
 
   /** It outlasts a share, since every team numbers the vertices alike. */
@@ -41,12 +44,12 @@ final class Range implements AutoCloseable {
   Range(
       BankRound round,
       Team team,
-      BooleanSupplier isDeserted,
+      Supplier<Optional<Team>> survivors,
       Courier untilDeserted,
       Shares.@Nullable Folder standing) {
     this.round = round;
     this.team = team;
-    this.isDeserted = isDeserted;
+    this.survivors = survivors;
     this.untilDeserted = untilDeserted;
     this.standing = standing;
     this.naming =
@@ -88,23 +91,27 @@ final class Range implements AutoCloseable {
   }
 
   <T> T step(Function<Share, T> work) {
-    while (true) {
+    T result = null;
+    for (boolean regrouped = false; ; regrouped = true) {
       try {
+        // A range that has ended the step knows that all have done its work.
+        if (regrouped && Collectives.max(team, stepsEnded) > stepsEnded) break;
         SpareMemory.OF_PROCESS.reclaimHeap();
         if (share == null) share = build();
-        T result = work.apply(share);
+        result = work.apply(share);
         if (team.size() > 1) {
           round.courier().flush();
           var _ = team.exchange(new byte[team.size()][0]);
         }
-        return result;
+        break;
       } catch (RuntimeException e) {
-        if (team.size() == 1 || !isDeserted.getAsBoolean()) throw e;
-        LoggerFactory.getLogger(Range.class).info("the other range has left, so this one does all");
+        team = survivors.get().orElseThrow(() -> e);
+        LoggerFactory.getLogger(Range.class).info("a range has left, and {} go on", team.size());
         dropShare();
-        team = Team.SOLO;
       }
     }
+    stepsEnded++;
+    return Objects.requireNonNull(result);
   }
 
   private Share build() {
@@ -134,7 +141,7 @@ final class Range implements AutoCloseable {
   }
 
   private Post post() {
-    // Other sites' answers may need what the other range was to send. The naming needs nothing of
+    // Other sites' answers may need what another range was to send. The naming needs nothing of
     // it.
     Courier courier = team.size() > 1 ? untilDeserted : round.courier();
     return new Post(round.spec(), round.bank(), team, courier, naming::map);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteWriter;
@@ -109,6 +110,11 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   @Override
   public Needs needs(RoundSpec spec, long accounts) {
     return HubNeeds.of(accounts);
+  }
+
+  @Override
+  public Set<String> earlyStages() {
+    return Set.of("sparsify", "merge");
   }
 
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */

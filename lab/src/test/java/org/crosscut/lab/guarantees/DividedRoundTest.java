@@ -18,6 +18,8 @@ import org.crosscut.cluster.ClusterSpec.Size;
 import org.crosscut.lab.faults.host.HostFaults;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.wire.GhostClasses;
+import org.crosscut.protocol.wire.Topics;
 import org.crosscut.site.node.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small banks that are divided as large ones are: the leader speaks, and followers are ranges. */
 class DividedRoundTest {
@@ -85,9 +88,42 @@ class DividedRoundTest {
 
     assertEquals(1, published.attempts());
     String story = scene.log(survivor).substring(logged);
-    assertTrue(story.contains("this one does all") && story.contains("stage=fold"), story);
+    assertTrue(story.contains("and 1 go on") && story.contains("stage=fold"), story);
     assertEquals(stage.equals("resistances"), story.contains("stage=resistances"), story);
     assertEquals(!stage.equals("refine"), story.contains("stage=measure"), story);
+  }
+
+  /** The other range then waits for a peer, which waits for the list that never left. */
+  @ParameterizedTest
+  @ValueSource(strings = {GhostClasses.SUPPORT_TOPIC, GhostClasses.TOPIC})
+  void aRangeMayBeLostWhileTheBanksSwap(String topic) {
+    String piece = Topics.piece(topic, 0);
+    VOTERS.forEach(node -> hosts.holdAtStage(node, piece));
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    Predicate<String> isHeld = node -> hosts.isHeldAt(node, piece);
+    assertTrue(Tasks.await(PATIENCE, () -> VOTERS.stream().anyMatch(isHeld)));
+    String sender = VOTERS.stream().filter(isHeld).findAny().orElseThrow();
+    scene.cluster().kill(sender);
+
+    assertEquals(1, finish(round, sender).attempts());
+  }
+
+  @Test
+  void aRangeThatIsPartedFromItsLeaderAloneLeaves() {
+    long round = startAndHoldAt("sample");
+    List<String> ends = scene.leaderOf(BANK).team().subList(0, 2);
+    int logged = scene.log(ends.getFirst()).length();
+    hosts.cutFromPort(ends.getFirst(), scene.rpcPort(ends.getLast()));
+    hosts.cutFromPort(ends.getLast(), scene.rpcPort(ends.getFirst()));
+    VOTERS.forEach(node -> hosts.holdAtStage(node, ""));
+    try {
+      assertEquals(clean.vertices(), scene.client().awaitRound(round, Reporter.SILENT).vertices());
+      String story = scene.log(ends.getFirst()).substring(logged);
+      assertTrue(story.contains(ends.getLast() + " leaves rank 1"), story);
+    } finally {
+      ends.forEach(node -> hosts.cutFromPort(node, 0));
+      scene.cluster().awaitHealthy(PATIENCE);
+    }
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.NodeStatus;
 
 /** A real cluster of three small banks, for one test class. */
@@ -70,6 +71,10 @@ final class Scene implements AutoCloseable {
   NodeStatus leaderOf(String site) {
     SiteClient client = client().site(site);
     return client.findLeader().flatMap(client::status).orElseThrow();
+  }
+
+  int rpcPort(String node) {
+    return NodeConfig.read(cluster().folder().config(node)).self().rpcPort();
   }
 
   String log(String node) {

@@ -44,7 +44,8 @@ class WorkersTest {
           List.of("names", "label table", "labels"),
           List.of("resistances", "solve at hub", "refine at banks"),
           List.of("measure", "refine", "score"),
-          List.of("sample", "score at hub", "sparsify"));
+          List.of("sample", "score at hub", "sparsify"),
+          List.of("alignment", "tiles", "components"));
 
   enum Fault {
     KILLED,
@@ -85,13 +86,15 @@ class WorkersTest {
   }
 
   @Test
-  void onlyWorkersComputeAndEachLogsItsStages() {
+  void onlyWorkersHaveStagesAndEachLogsThem() {
     for (String site : SITES) {
       String first = leadersLog(site).split("runs on \\[|], and expects", 3)[1];
       List<String> team = List.of(first.split(", "));
-      assertEquals(RANKS, team.size());
-      assertTrue(workers(site).containsAll(team), first);
-      assertTrue(scene.log(team.get(1)).contains("rank=1/3 stage="));
+      List<String> computing = team.subList(isBank(site) ? 1 : 0, team.size());
+      assertEquals(workers(site).subList(0, Math.max(2, computing.size())), computing);
+      assertEquals(isBank(site) ? site + "-1" : "hub-2", team.getFirst());
+      assertTrue(team.size() >= RANKS, first);
+      assertTrue(scene.log(team.get(1)).contains("rank=1/" + team.size() + " stage="));
     }
   }
 
@@ -134,8 +137,8 @@ class WorkersTest {
     Fault fault = Fault.values()[(row + place + shift) % Fault.values().length];
     int rank = (row + 2 * place + 2 * shift) % RANKS;
     if (isBank(site)) {
-      // Only its ranges send each other anything.
-      rank = fault == Fault.PARTED ? Math.max(1, rank) : rank;
+      // Its speaker is the one voter.
+      rank = 1 + rank % 2;
     } else if (STAGES.get(row).get(place).startsWith("score")) {
       // Rank 0 ends a round alone, so there is nobody to part it from.
       rank = 0;
@@ -153,14 +156,13 @@ class WorkersTest {
     // The first takes part in every reduction, so every stage has a message between these two.
     int first = isBank(blow.site) ? 1 : 0;
     String other = team.get(victim.equals(team.get(first)) ? first + 1 : first);
-    // A bank's speaker has no stages.
-    if (blow.rank >= first) awaitHeld(List.of(victim), blow);
+    awaitHeld(List.of(victim), blow);
     switch (blow.fault) {
       case KILLED -> cluster.kill(victim);
       case PAUSED -> cluster.pause(victim);
       case PARTED -> {
-        hosts.cutFromPort(victim, rpcPort(other));
-        hosts.cutFromPort(other, rpcPort(victim));
+        hosts.cutFromPort(victim, scene.rpcPort(other));
+        hosts.cutFromPort(other, scene.rpcPort(victim));
       }
     }
     workers.forEach(node -> hosts.holdAtStage(node, ""));
@@ -189,10 +191,6 @@ class WorkersTest {
 
   private static List<String> workers(String site) {
     return IntStream.rangeClosed(0, RANKS).mapToObj(n -> site + "-" + (n + 2)).toList();
-  }
-
-  private static int rpcPort(String node) {
-    return NodeConfig.read(cluster.folder().config(node)).self().rpcPort();
   }
 
   private static String leadersLog(String site) {

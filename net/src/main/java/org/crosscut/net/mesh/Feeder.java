@@ -82,7 +82,7 @@ final class Feeder {
         for (SentLog.Entry entry; open != null && (entry = takeOrRest(open)) != null; ) {
           open.post(Mesh.MESSAGE, address + ' ' + entry.label().encode(), log.read(entry.body()));
           boolean isLast = log.entry(receiver.rank(), entry.label().number() + 1) == null;
-          if (isLast && log.isWorthRewinding()) log.rewind(arrived(open));
+          if (isLast && log.isWorthRewinding()) log.rewind(receiver.rank(), arrived(open));
         }
         return;
       } catch (RpcException | CompletionException | Broken e) {

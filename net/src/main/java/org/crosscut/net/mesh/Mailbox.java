@@ -30,7 +30,6 @@ final class Mailbox {
     Label arrived = Label.START;
     Label taken = Label.START;
     boolean awaited;
-    boolean hasLeft;
   }
 
   private final List<Sender> bySender;
@@ -57,7 +56,7 @@ final class Mailbox {
     Sender from = bySender.get(label.sender());
     boolean follows;
     synchronized (from) {
-      if (label.number() <= from.arrived.number() || from.hasLeft || ending.get() != null) return;
+      if (label.number() <= from.arrived.number() || ending.get() != null) return;
       follows = label.before() == from.arrived.after();
       if (follows) {
         from.arrived = label;
@@ -75,29 +74,17 @@ final class Mailbox {
     synchronized (from) {
       try {
         from.awaited = true;
-        while (ending.get() == null && from.waiting.isEmpty() && !from.hasLeft) from.wait();
+        while (ending.get() == null && from.waiting.isEmpty()) from.wait();
       } finally {
         from.awaited = false;
       }
       checkRunning();
-      if (from.hasLeft) return MeshWires.LEFT;
       Letter letter = from.waiting.remove();
       from.taken = letter.label;
       taken.incrementAndGet();
       waitingBytes.addAndGet(-weight(letter.body));
       from.notifyAll();
       return new Wires.Message(letter.label.step(), letter.body);
-    }
-  }
-
-  /** Drops what that rank has sent, and takes no more from it. */
-  void dismiss(int sender) {
-    Sender from = bySender.get(sender);
-    synchronized (from) {
-      from.hasLeft = true;
-      from.waiting.forEach(letter -> waitingBytes.addAndGet(-weight(letter.body)));
-      from.waiting.clear();
-      from.notifyAll();
     }
   }
 

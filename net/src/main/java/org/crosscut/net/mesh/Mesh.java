@@ -27,8 +27,10 @@ public final class Mesh {
   /** Seats hear of their team at different moments, so the first to send waits for the last. */
   private static final long JOIN_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A pair's nodes hold a log. Their collectors would copy all that waits, in one pause. */
-  private static final long PAIR_UNREAD_BYTES = 16 << 20;
+  /**
+   * Such a team's nodes may hold a log. Their collectors would copy all that waits, in one pause.
+   */
+  private static final long ONCE_UNREAD_BYTES = 16 << 20;
 
   private final Rpc rpc;
   private final Path folder;
@@ -65,17 +67,17 @@ public final class Mesh {
   }
 
   /**
-   * The same for a seat that sends to one other, which is never replayed. Its log is only a buffer,
-   * which is used again before the system would write it out.
+   * The same for a team whose seats are never replayed. The log is only a buffer, which is used
+   * again before the system would write it out.
    */
-  public MeshWires joinPair(String team, int ranks, Seat seat) {
+  public MeshWires joinOnce(String team, int ranks, Seat seat) {
     return join(team, ranks, seat, false);
   }
 
   private synchronized MeshWires join(String team, int ranks, Seat seat, boolean replays) {
     String address = address(team, seat);
     Mailbox mailbox =
-        new Mailbox(ranks, replays ? unreadBytes : Math.min(unreadBytes, PAIR_UNREAD_BYTES));
+        new Mailbox(ranks, replays ? unreadBytes : Math.min(unreadBytes, ONCE_UNREAD_BYTES));
     if (mailboxes.putIfAbsent(address, mailbox) != null) {
       throw new Aborted(rpc.self() + " has already taken seat " + address);
     }

@@ -19,9 +19,6 @@ import org.crosscut.net.socket.Threads;
  * <p>It must stay open after its program has ended, since other seats may still need its log.
  */
 public final class MeshWires implements Wires {
-  /** What is received, ever after, from a rank that has left the team. */
-  public static final Message LEFT = new Message(-1, new byte[0]);
-
   private final Rpc rpc;
   private final String team;
   private final Seat self;
@@ -77,10 +74,7 @@ public final class MeshWires implements Wires {
     }
   }
 
-  /**
-   * Says where the team's ranks run now. A new seat is sent all that its rank was ever sent. A rank
-   * with no seat has {@linkplain #LEFT left} for good.
-   */
+  /** Says where the team's ranks run now. A new seat is sent all that its rank was ever sent. */
   public synchronized void reseat(List<Seat> seats) {
     Map<Seat, Feeder> gone = new HashMap<>(feeders);
     Map<Seat, Feeder> kept = new HashMap<>();
@@ -97,9 +91,6 @@ public final class MeshWires implements Wires {
     feeders = kept;
     feedersByRank = byRank;
     gone.values().forEach(Feeder::close);
-    for (int rank = 0; rank < size; rank++) {
-      if (rank != self.rank() && byRank.get(rank).isEmpty()) mailbox.dismiss(rank);
-    }
     kept.forEach((seat, feeder) -> {
       if (!before.containsKey(seat)) feeder.wake();
     });

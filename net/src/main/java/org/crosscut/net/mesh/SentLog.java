@@ -6,6 +6,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.bsp.Wires;
@@ -58,6 +59,7 @@ final class SentLog implements AutoCloseable {
   private final long floorBytes;
   private final boolean replays;
   private final List<List<Entry>> byReceiver;
+  private final List<Integer> arrivals;
 
   /** Apart from the lists' own lock, so that a slow disk does not hold up a report. */
   private final Object disk = new Object();
@@ -76,6 +78,7 @@ final class SentLog implements AutoCloseable {
     this.folder = folder;
     this.floorBytes = floorBytes;
     this.byReceiver = Stream.<List<Entry>>generate(ArrayList::new).limit(ranks).toList();
+    this.arrivals = new ArrayList<>(Collections.nCopies(ranks, 0));
   }
 
   void append(int to, Wires.Message message) {
@@ -98,10 +101,11 @@ final class SentLog implements AutoCloseable {
     return !replays && fileBytes >= BYTES_WORTH_REWINDING;
   }
 
-  /** Writes from the file's start again, if so many messages have arrived and they are all. */
-  void rewind(int arrived) {
+  /** Notes how many messages a rank has, and writes from the file's start again if all have all. */
+  void rewind(int to, int arrived) {
     synchronized (disk) {
-      if (counts().stream().mapToInt(count -> count).sum() > arrived) return;
+      arrivals.set(to, arrived);
+      if (!arrivals.equals(counts())) return;
       fileBytes = 0;
       last = null;
     }

@@ -87,9 +87,9 @@ class MeshTest {
   }
 
   @Test
-  void aPairUsesItsBufferAgainAndHearsWhenTheOtherHasLeft() {
-    MeshWires sender = meshes.get(0).joinPair("a", 2, A);
-    MeshWires receiver = meshes.get(1).joinPair("a", 2, B);
+  void seatsThatAreNeverReplayedUseTheirBufferAgain() {
+    MeshWires sender = meshes.get(0).joinOnce("a", 2, A);
+    MeshWires receiver = meshes.get(1).joinOnce("a", 2, B);
     Stream.of(sender, receiver).forEach(wires -> wires.reseat(List.of(A, B)));
     for (int burst = 0; burst < 4; burst++) {
       for (int piece = 0; piece < 12; piece++) sender.send(1, new Message(0, piece(burst, piece)));
@@ -99,12 +99,6 @@ class MeshTest {
         assertArrayEquals(piece(burst, piece), receiver.receive(0).body());
       }
     }
-    CompletableFuture<Message> waiting =
-        CompletableFuture.supplyAsync(() -> receiver.receive(0), Threads.POOL);
-    receiver.reseat(List.of(B));
-    assertEquals(MeshWires.LEFT, waiting.join());
-    sender.send(1, new Message(0, piece(0, 0)));
-    assertEquals(MeshWires.LEFT, receiver.receive(0));
   }
 
   private static byte[] piece(int burst, int number) {

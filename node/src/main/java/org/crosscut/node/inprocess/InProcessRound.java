@@ -219,7 +219,7 @@ public final class InProcessRound {
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     BankRound round = new BankRound(spec, bank, brief.withFlows(flows), courier, voters, stages);
     if (team.rank() > 0) {
-      round.runRange(team, () -> false, round.courier(), standing.apply(bank));
+      round.runRange(team, Optional::empty, round.courier(), standing.apply(bank));
     } else {
       BankResult result =
           team.size() == 1 ? round.runAlone(standing.apply(bank)) : lead(round, team, fail);
@@ -239,7 +239,7 @@ public final class InProcessRound {
           }
         };
     try (Aside<BankResult> speaker = new Aside<>("speaker", speaking)) {
-      round.runRange(ranges, () -> false, round.courier(), standing.apply(round.bank()));
+      round.runRange(ranges, Optional::empty, round.courier(), standing.apply(round.bank()));
       return speaker.await();
     }
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
@@ -26,11 +27,12 @@ import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
-import org.crosscut.bsp.Wires;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.timeline.Use;
 import org.crosscut.site.engine.Frame.Kind;
+import org.crosscut.site.team.Demand;
 import org.crosscut.site.team.Shortfall;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,8 @@ final class Child implements Pipe.Listener {
   private volatile long toldNanos = System.nanoTime();
   private volatile long answeredNanos = System.nanoTime();
 
+  private final DoubleAdder lentMillis = new DoubleAdder();
+  private long nodeCpuMillis = Gauges.cpuMillis();
   private long frozenAtCpuNanos;
   private long frozenSinceNanos;
   private int frozenLooks;
@@ -168,7 +172,7 @@ final class Child implements Pipe.Listener {
     Condition last = told;
     long lateNanos = 3 * Condition.EVERY.toNanos();
     long silentNanos = System.nanoTime() - toldNanos;
-    if (ranks.isEmpty()) return new Condition(0, false, 0, last.tight());
+    if (ranks.isEmpty()) return new Condition(0, false, demand(last), last.tight());
     boolean mute = silentNanos > MUTE.toNanos();
     long exertions =
         mute
@@ -177,7 +181,24 @@ final class Child implements Pipe.Listener {
     killIfFrozen(mute ? exertions : -1);
     boolean atWork =
         silentNanos > lateNanos || last.atWork() || toldNanos - answeredNanos < lateNanos;
-    return new Condition(exertions, atWork, last.absentMillis(), last.tight());
+    return new Condition(exertions, atWork, demand(last), last.tight());
+  }
+
+  private Demand demand(Condition last) {
+    return new Demand(
+        last.demand().wantedMillis(), last.demand().gotMillis() + lentMillis.longValue());
+  }
+
+  /** The node comes first at the cores. That is no fault of the machine, so it counts as got. */
+  private void hear(Condition now) {
+    long nanos = System.nanoTime();
+    long cpuMillis = Gauges.cpuMillis();
+    double wanted = 1e6 * (now.demand().wantedMillis() - told.demand().wantedMillis());
+    double contested = Math.clamp(wanted / DemandMeter.CORES / (nanos - toldNanos + 1), 0, 1);
+    lentMillis.add(contested * (cpuMillis - nodeCpuMillis));
+    nodeCpuMillis = cpuMillis;
+    told = now;
+    toldNanos = nanos;
   }
 
   /** Looks are counted as well as time, since the node may have been stopped too. */
@@ -262,15 +283,14 @@ final class Child implements Pipe.Listener {
   @Override
   public void take(Frame post) {
     if (post.kind() == Kind.CONDITION) {
-      told = Condition.decode(post.body());
-      toldNanos = System.nanoTime();
+      hear(Condition.decode(post.body()));
       return;
     }
     RankServices rank = ranks.get(post.run());
     if (rank == null) return;
     try {
       switch (post.kind()) {
-        case SEND_TO_RANK -> NodeCalls.forward(post, rank.wires());
+        case SEND_TO_RANK -> Cohort.forward(post, rank.mates());
         case SEND_TO_SITE -> rank.courier().send((int) post.number(), post.text(), post.body());
         case EXPECT -> rank.progress().expect(post.number());
         case MARK -> NodeCalls.forward(post, rank.marks());
@@ -313,10 +333,8 @@ final class Child implements Pipe.Listener {
     if (rank == null) throw new Aborted("the rank has ended");
     int number = (int) call.number();
     return switch (call.kind()) {
-      case RECEIVE_FROM_RANK -> {
-        Wires.Message piece = rank.wires().receive(number);
-        yield Frame.reply(piece.step(), piece.body());
-      }
+      case RECEIVE_FROM_RANK -> Cohort.fetch(call, rank.mates());
+      case COHORT -> Frame.reply(0, Json.write(rank.mates().cohort()));
       case RECEIVE_FROM_SITE -> Frame.reply(0, rank.courier().receive(number, call.text()));
       case ASK_VOTERS -> Frame.reply(0, rank.voters().ask(number, call.text(), call.body()));
       case FLUSH -> {

@@ -21,7 +21,6 @@ import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.Disk;
 import org.crosscut.base.files.Spill;
-import org.crosscut.bsp.Wires;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
@@ -144,7 +143,6 @@ public final class Engine implements AutoCloseable {
    *
    * @param standsIn whether another node has begun this rank in this team
    * @param halt completes with a reason if the rank is no longer wanted
-   * @param desertion completes if another rank has left the team for good
    * @throws NoRoom if it has outgrown the engine
    * @throws Unavailable if it or the engine has failed
    */
@@ -155,18 +153,18 @@ public final class Engine implements AutoCloseable {
       byte[] brief,
       boolean standsIn,
       RankServices services,
-      CompletableFuture<String> halt,
-      CompletableFuture<?> desertion) {
-    Wires wires = services.wires();
+      CompletableFuture<String> halt) {
+    Mates mates = services.mates();
     Task task =
         new Task(
             title,
             spec,
             part,
             epoch.get(),
-            wires.id(),
-            wires.rank(),
-            wires.size(),
+            mates.id(),
+            mates.rank(),
+            mates.ranks(),
+            mates.cohort(),
             roomBytes(),
             standsIn);
     Child at = child();
@@ -186,9 +184,7 @@ public final class Engine implements AutoCloseable {
               .thenAccept(reply::complete);
       var _ =
           halt.thenAcceptAsync(why -> pipe.post(Frame.of(Kind.HALT, run, 0, why)), Threads.POOL);
-      var _ =
-          desertion.thenRunAsync(
-              () -> pipe.post(Frame.of(Kind.DESERTED, run, 0, "")), Threads.POOL);
+      mates.watch(size -> at.postSoon(Frame.of(Kind.COHORT_SIZE, run, size, "")));
       Frame result = Pipe.await(reply);
       return new Result(result.body(), result.number());
     } finally {

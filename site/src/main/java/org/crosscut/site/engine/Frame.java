@@ -23,8 +23,8 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     RUN,
     /** To the engine: the reason. */
     HALT,
-    /** To the engine: the other range has left. */
-    DESERTED,
+    /** To the engine: the size of the present cohort. */
+    COHORT_SIZE,
     /** To the engine: the newest epoch whose work need not be kept. */
     FORGET,
     /** To the engine: 1 if rounds are shared among nodes. */
@@ -33,8 +33,10 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     PREPARE,
     /** An address, and one piece of a message. */
     SEND_TO_RANK,
-    /** The rank. Replies with a step, and the next piece. */
+    /** An address. Replies with a step, and the next piece. */
     RECEIVE_FROM_RANK,
+    /** Replies with the ranks of the present cohort, as JSON. */
+    COHORT,
     /** Site, topic and message. */
     SEND_TO_SITE,
     /** Site and topic. Replies with the message. */
@@ -45,7 +47,7 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     VOUCH,
     /** The heap that the rank expects to need. */
     EXPECT,
-    /** Its name. Replies once the leader knows. */
+    /** Its name. Replies once the leader knows, if it follows this rank. */
     STAGE,
     /** The nanosecond and the stage, then 1 if it begins, and the CPU milliseconds so far. */
     MARK,

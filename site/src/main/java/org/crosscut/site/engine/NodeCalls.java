@@ -1,33 +1,29 @@
 package org.crosscut.site.engine;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Halt;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.bsp.Wires;
-import org.crosscut.net.mesh.MeshWires;
+import org.crosscut.bsp.Effort;
+import org.crosscut.bsp.SteppedTeam;
+import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Json;
 import org.crosscut.site.engine.Frame.Kind;
 
-/**
- * A rank's ways out of its engine.
- *
- * <p>A message to another rank may be larger than a node's heap, so it passes through the nodes in
- * pieces. The last piece is the first that is not full.
- */
-final class NodeCalls implements Wires, Courier, Rank.Voters {
-  static final int PIECE_BYTES = 1 << 20;
-
-  private static final String DESERTED = "the other range has left";
+/** A rank's ways out of its engine. */
+final class NodeCalls implements Courier, Rank.Voters {
+  private static final String DESERTED = "another range has left";
 
   private final Pipe pipe;
   private final int run;
@@ -35,42 +31,49 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
   private final LongAdder waitedNanos = new LongAdder();
-  private final Set<CompletableFuture<Frame>> endedByDesertion = ConcurrentHashMap.newKeySet();
-  private volatile boolean isDeserted;
+
+  /** With the size of the cohort that waits. */
+  private final Map<CompletableFuture<Frame>, Integer> endedByDesertion = new ConcurrentHashMap<>();
+
+  private final List<SteppedTeam> teams = new CopyOnWriteArrayList<>();
+  private final AtomicInteger stillSeated = new AtomicInteger(Integer.MAX_VALUE);
+  private volatile int seated;
 
   NodeCalls(Pipe pipe, int run, Task task) {
     this.pipe = pipe;
     this.run = run;
     this.task = task;
+    join(task.cohort());
   }
 
-  @Override
-  public long id() {
-    return task.team();
+  private Team join(List<Integer> ranks) {
+    teams.add(new SteppedTeam(new Cohort(pipe, run, task, ranks)));
+    seated = ranks.size();
+    return team();
   }
 
-  @Override
-  public int rank() {
-    return task.rank() - first();
+  Team team() {
+    return teams.getLast();
   }
 
-  @Override
-  public int size() {
-    return task.part() == Part.SPEAKER ? 1 : task.ranks() - first();
+  Effort effort() {
+    return teams.stream().map(SteppedTeam::effort).reduce(Effort.NONE, Effort::plus);
   }
 
-  /** The node's number for rank 0 of this team. */
-  private int first() {
-    return task.part() == Part.RANGE ? 1 : 0;
+  /** As {@link Rank#survivors}. */
+  Optional<Team> regroup() {
+    int[] ranks = Json.read(call(Kind.COHORT, 0, "", Frame.EMPTY).body(), int[].class);
+    return ranks.length < seated
+        ? Optional.of(join(IntStream.of(ranks).boxed().toList()))
+        : Optional.empty();
   }
 
-  boolean isDeserted() {
-    return isDeserted;
-  }
-
-  void desert() {
-    isDeserted = true;
-    endedByDesertion.forEach(reply -> reply.cancel(false));
+  /** Hears the size of the node's cohort, perhaps late. */
+  void noteCohort(int size) {
+    stillSeated.accumulateAndGet(size, Math::min);
+    endedByDesertion.forEach((reply, waiters) -> {
+      if (size < waiters) reply.cancel(false);
+    });
   }
 
   /** As {@link Rank#untilDeserted}. */
@@ -84,9 +87,9 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
       @Override
       public byte[] receive(int site, String topic) {
         CompletableFuture<Frame> reply = beginReceiving(site, topic);
-        endedByDesertion.add(reply);
+        endedByDesertion.put(reply, seated);
         try {
-          if (isDeserted) reply.cancel(false);
+          if (stillSeated.get() < seated) reply.cancel(false);
           return received(site, reply);
         } catch (CancellationException e) {
           throw new Aborted(DESERTED, e);
@@ -107,55 +110,11 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     };
   }
 
-  /** Whether the site's status shows this rank's stages. */
-  boolean leadsStages() {
-    return task.part() != Part.SPEAKER && (rank() == 0 || isDeserted);
-  }
-
-  @Override
-  public void send(int to, Message message) {
-    long address = (long) (first() + to) << Integer.SIZE | message.step();
-    byte[] body = message.body();
-    for (long from = 0; from <= body.length; from += PIECE_BYTES) {
-      Halt.check();
-      byte[] piece =
-          body.length < PIECE_BYTES
-              ? body
-              : Arrays.copyOfRange(
-                  body, (int) from, (int) Math.min(body.length, from + PIECE_BYTES));
-      pipe.post(new Frame(Kind.SEND_TO_RANK, run, address, "", piece));
-    }
-  }
-
   @Override
   public void send(int site, String topic, byte[] body) {
     Halt.check();
     if (site != HOME) sentBytes.add(body.length);
     pipe.post(new Frame(Kind.SEND_TO_SITE, run, site, topic, body));
-  }
-
-  /** The node's end of a piece's way. */
-  static void forward(Frame piece, Wires wires) {
-    wires.send(
-        (int) (piece.number() >> Integer.SIZE), new Message((int) piece.number(), piece.body()));
-  }
-
-  @Override
-  public Message receive(int from) {
-    List<byte[]> pieces = new ArrayList<>();
-    Frame piece;
-    do {
-      piece = call(Kind.RECEIVE_FROM_RANK, first() + from, "", Frame.EMPTY);
-      if (piece.number() == MeshWires.LEFT.step()) {
-        desert();
-        throw new Aborted(DESERTED);
-      }
-      pieces.add(piece.body());
-    } while (piece.body().length == PIECE_BYTES);
-    if (pieces.size() == 1) return new Message((int) piece.number(), piece.body());
-    ByteBuffer whole = ByteBuffer.allocate(pieces.stream().mapToInt(part -> part.length).sum());
-    pieces.forEach(whole::put);
-    return new Message((int) piece.number(), whole.array());
   }
 
   @Override
@@ -212,7 +171,7 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     marks.mark(mark.text(), body.readBoolean(), agoMillis, body.readVarLong());
   }
 
-  void tellLeader(String stage) {
+  void tellNode(String stage) {
     call(Kind.STAGE, 0, stage, Frame.EMPTY);
   }
 

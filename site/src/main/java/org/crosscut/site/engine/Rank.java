@@ -1,6 +1,7 @@
 package org.crosscut.site.engine;
 
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
@@ -10,9 +11,9 @@ import org.crosscut.protocol.RoundSpec;
  * What a {@link Computation} is given for one attempt.
  *
  * @param team of the ranks with the same part
- * @param isDeserted whether the team has failed because the other range has left for good
- * @param untilDeserted the courier, but its waits end then, since an answer may need a message that
- *     the other range was to send
+ * @param survivors after a failure, a new team of the ranges that remain, if any has left for good
+ * @param untilDeserted the courier, but its waits end when one leaves, since an answer may need a
+ *     message that it was to send
  * @param progress logs each stage's cost here, and at rank 0 also tells the site's leader
  * @param brief from {@link Role#brief}
  * @param roomBytes the heap that it may fill here, on which no message may depend
@@ -21,7 +22,7 @@ public record Rank(
     RoundSpec spec,
     Part part,
     Team team,
-    BooleanSupplier isDeserted,
+    Supplier<Optional<Team>> survivors,
     Courier untilDeserted,
     Courier courier,
     Voters voters,

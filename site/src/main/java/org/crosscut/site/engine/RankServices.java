@@ -2,7 +2,6 @@ package org.crosscut.site.engine;
 
 import java.util.function.Consumer;
 import org.crosscut.base.Progress;
-import org.crosscut.bsp.Wires;
 import org.crosscut.protocol.Courier;
 
 /**
@@ -11,7 +10,7 @@ import org.crosscut.protocol.Courier;
  * @param onFailure hears why a message could not be sent, since the rank has gone on
  */
 public record RankServices(
-    Wires wires,
+    Mates mates,
     Courier courier,
     Rank.Voters voters,
     Progress progress,

@@ -18,7 +18,6 @@ import org.crosscut.base.NoRoom;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.ThreadSupply;
 import org.crosscut.base.files.SpareMemory;
-import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
@@ -57,6 +56,7 @@ public final class Ranks {
   private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Halt> preparations = new HashMap<>();
   private final AtomicLong exertions = new AtomicLong();
+  private final DemandMeter demand = new DemandMeter();
   private @Nullable Thread rehearsal;
   private long forgotten = -1;
   private boolean hasRun;
@@ -82,7 +82,7 @@ public final class Ranks {
     public void take(Frame post) {
       switch (post.kind()) {
         case HALT -> halt(post.run(), post.text());
-        case DESERTED -> desert(post.run());
+        case COHORT_SIZE -> noteCohort(post.run(), (int) post.number());
         case FORGET -> forget(post.number());
         case REHEARSE -> rehearse(post.number() > 0);
         default -> throw new IllegalArgumentException("an engine takes no " + post.kind());
@@ -163,20 +163,23 @@ public final class Ranks {
   }
 
   private Frame compute(Computation computation, Task task, Frame call, NodeCalls node) {
-    SteppedTeam team = new SteppedTeam(node);
     Exertion exertion = new Exertion(System.nanoTime());
     long beganMillis = Gauges.cpuMillis();
-    try (StageLog stages = new StageLog(task.title(), team, node);
+    try (StageLog stages = new StageLog(task.title(), node);
         var _ = SpareMemory.OF_PROCESS.open();
-        Vitals vitals = new Vitals(stages::noteHeap);
+        Vitals vitals =
+            new Vitals((usedBytes, collected) -> {
+              stages.noteHeap(usedBytes, collected);
+              demand.look();
+            });
         Periodic _ = Threads.repeat("condition", Condition.EVERY, () -> tell(exertion, vitals))) {
       byte[] result =
           computation.run(
               new Rank(
                   task.spec(),
                   task.part(),
-                  team,
-                  node::isDeserted,
+                  node.team(),
+                  node::regroup,
                   node.untilDeserted(),
                   node,
                   node,
@@ -193,8 +196,7 @@ public final class Ranks {
   private void tell(Exertion exertion, Vitals vitals) {
     long count =
         exertions.addAndGet(exertion.computed(Background.threads(), System.nanoTime()) ? 1 : 0);
-    Condition now =
-        new Condition(count, Background.isAtWork(), vitals.absentMillis(), vitals.tight());
+    Condition now = new Condition(count, Background.isAtWork(), demand.total(), vitals.tight());
     pipe.post(new Frame(Kind.CONDITION, 0, 0, "", now.encode()));
   }
 
@@ -204,10 +206,10 @@ public final class Ranks {
     if (halt != null) halt.call(reason);
   }
 
-  private synchronized void desert(int number) {
+  private synchronized void noteCohort(int number, int size) {
     Run run = runs.get(number);
     // Cancelling a call writes to the pipe, whose reader must not wait for that.
-    if (run != null) Threads.POOL.execute(run.node::desert);
+    if (run != null) Threads.POOL.execute(() -> run.node.noteCohort(size));
   }
 
   private synchronized void leave(int number) {

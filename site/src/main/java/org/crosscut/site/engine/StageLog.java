@@ -2,13 +2,12 @@ package org.crosscut.site.engine;
 
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Effort;
-import org.crosscut.bsp.SteppedTeam;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the leader of rank 0's stages, and logs what each stage cost one rank, a line a stage, as
- * it ends. The rank with the least {@code wait_ms} is the one that its team waited for.
+ * Tells the node of a rank's stages, and logs what each cost, a line a stage, as it ends. The rank
+ * with the least {@code wait_ms} is the one that its team waited for.
  *
  * <p>{@code cpu_ms}, {@code gc_ms} and the heap are the whole process's. {@code heap_mb} is the
  * most that was in use, and {@code live_mb} the most right after a collection, or 0 if there was
@@ -29,16 +28,14 @@ final class StageLog implements Progress, AutoCloseable {
       long fromSitesBytes) {}
 
   private final String title;
-  private final SteppedTeam team;
   private final NodeCalls courier;
   private String stage = FIRST;
   private Reading began;
   private long peakBytes;
   private long liveBytes;
 
-  StageLog(String title, SteppedTeam team, NodeCalls courier) {
+  StageLog(String title, NodeCalls courier) {
     this.title = title;
-    this.team = team;
     this.courier = courier;
     this.began = read();
   }
@@ -53,7 +50,7 @@ final class StageLog implements Progress, AutoCloseable {
     finish();
     courier.mark(name, true);
     begin(name);
-    if (courier.leadsStages()) courier.tellLeader(name);
+    courier.tellNode(name);
   }
 
   /** Tells the timeline that the stage has come to its end. One that does not has broken off. */
@@ -114,7 +111,7 @@ final class StageLog implements Progress, AutoCloseable {
         System.nanoTime() / MILLION,
         Gauges.cpuMillis(),
         Gauges.collectingMillis(),
-        team.effort(),
+        courier.effort(),
         courier.waitedNanos(),
         courier.sentBytes(),
         courier.receivedBytes());

@@ -1,5 +1,6 @@
 package org.crosscut.site.engine;
 
+import java.util.List;
 import org.crosscut.protocol.RoundSpec;
 
 /**
@@ -7,6 +8,7 @@ import org.crosscut.protocol.RoundSpec;
  *
  * @param title names it in the log
  * @param epoch runs of one rank in one epoch share what their computation keeps
+ * @param cohort the ranks that still have a seat
  * @param standsIn whether it runs again what another node has begun, and so may use nothing kept
  */
 record Task(
@@ -17,5 +19,6 @@ record Task(
     long team,
     int rank,
     int ranks,
+    List<Integer> cohort,
     long roomBytes,
     boolean standsIn) {}

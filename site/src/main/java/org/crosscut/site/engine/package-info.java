@@ -9,7 +9,7 @@
  *
  * <p>In the child, {@link org.crosscut.site.engine.Ranks} runs each {@link
  * org.crosscut.site.engine.Rank} of a {@link org.crosscut.site.engine.Computation}, with its {@code
- * NodeCalls} and a {@code StageLog}. It tells the node its {@link
+ * NodeCalls}, its {@code Cohort} and a {@code StageLog}. It tells the node its {@link
  * org.crosscut.site.engine.Condition}, from {@link org.crosscut.site.engine.Vitals}, {@code
  * Exertion} and {@code Gauges}.
  */

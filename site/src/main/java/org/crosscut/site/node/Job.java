@@ -126,7 +126,8 @@ final class Job<R> {
     Threads.POOL.execute(() -> vouchFromData(spec));
     Roll roll = crew.roll();
     Needs needs = voter.role().needs(spec, accounts);
-    Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
+    Staffing staffing =
+        new Staffing(voter.node(), roll, spec.round(), needs, voter.role().earlyStages());
     Optional<Legacy> legacy = staffing.inherit(since, teamEnded::isDone);
     if (legacy.isEmpty() && attempt.number() > 1) courier.wantAll();
     List<String> nodes =
@@ -159,6 +160,8 @@ final class Job<R> {
               staffing.hasSpeaker(),
               supervisor.seats());
       begun = new Running(roll, supervisor, plan);
+      // An inherited team's missing ranks get their seats before any node hears of the plan.
+      begun.step();
       running = begun;
     }
     Ending ending = teamEnded.join();
@@ -252,7 +255,9 @@ final class Job<R> {
         roll.takeStandings(plan.team(), standing -> supervisor.hear(standing, nowMillis));
         supervisor.step(nowMillis).ifPresent(teamEnded::complete);
         List<Seat> seats = supervisor.seats();
-        if (!teamEnded.isDone() && !seats.equals(plan.seats())) {
+        if (teamEnded.isDone() && teamEnded.join().kind() != Ending.Kind.DONE) {
+          roll.disband(plan.team());
+        } else if (!teamEnded.isDone() && !seats.equals(plan.seats())) {
           plan = plan.withSeats(seats);
           roll.follow(plan);
         }

@@ -34,6 +34,7 @@ import org.crosscut.site.team.Ending.Kind;
 import org.crosscut.site.team.Motion;
 import org.crosscut.site.team.Standing;
 import org.crosscut.site.timeline.Logbook;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,7 @@ final class RankRun {
   private final Plan plan;
   private final Seat seat;
 
-  private final MeshWires wires;
+  private final Cohorts cohorts;
 
   private final Liaison liaison;
   private final Pace pace;
@@ -58,18 +59,14 @@ final class RankRun {
   private volatile List<RankRun> earlier = List.of();
   private volatile LongSupplier absentMillis = () -> 0;
   private final AtomicLong expectedBytes = new AtomicLong();
-  private final CompletableFuture<Void> desertion = new CompletableFuture<>();
+  private volatile @Nullable String stage;
   private Headway headway;
 
   RankRun(Node node, String leader, Plan plan, Seat seat) {
     this.node = node;
     this.plan = plan;
     this.seat = seat;
-    wires =
-        plan.hasSpeaker()
-            ? node.mesh().joinPair(plan.team(), plan.ranks(), seat)
-            : node.mesh().join(plan.team(), plan.ranks(), seat);
-
+    cohorts = new Cohorts(node.mesh(), plan, seat);
     liaison =
         new Liaison(
             node.rpc(),
@@ -92,16 +89,13 @@ final class RankRun {
 
   /** Takes the team's newest plan, which may be another leader's. */
   void follow(String leader, Plan newest) {
-    if (newest.seats().stream().map(Seat::rank).distinct().count() < plan.ranks()) {
-      desertion.complete(null);
-    }
-    wires.reseat(newest.seats());
+    cohorts.follow(newest);
     liaison.follow(leader, newest.desk());
   }
 
   /** A new leader would lack what a rank that has left had sent. */
   boolean canBeInherited() {
-    return sound() && !desertion.isDone();
+    return sound() && cohorts.cohort().size() == plan.ranks();
   }
 
   private boolean sound() {
@@ -112,17 +106,25 @@ final class RankRun {
   Standing standing() {
     Condition engine = node.engine().condition();
     Motion motion = Motion.STUCK;
+    MeshWires wires = cohorts.wires();
     try {
       headway = wires.headway();
       if (earlier.isEmpty()) motion = pace.motion(headway, engine);
     } catch (Aborted e) {
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
     }
-    long absent =
-        Math.max(Math.max(absentMillis.getAsLong(), engine.absentMillis()), wires.writingMillis());
+    long absent = Math.max(absentMillis.getAsLong(), wires.writingMillis());
     boolean atWork = engine.atWork() || liaison.sending() || node.routes().calling();
     return new Standing(
-        seat.id(), headway, liaison.receiving(), atWork, absent, engine.tight(), motion);
+        seat.id(),
+        headway,
+        liaison.receiving(),
+        atWork,
+        absent,
+        engine.tight(),
+        motion,
+        engine.demand(),
+        stage);
   }
 
   /** The program ends at its next message, or the next turn of a loop. */
@@ -131,7 +133,7 @@ final class RankRun {
     halt.call(reason);
     halted.complete(reason);
     liaison.stop(reason);
-    wires.close(reason);
+    cohorts.close(reason);
   }
 
   boolean over() {
@@ -146,22 +148,14 @@ final class RankRun {
       earlier = List.of();
       preparation.run();
       RankServices services =
-          new RankServices(wires, liaison, this::askVoters, new Reports(), pen, this::fail);
+          new RankServices(cohorts, liaison, this::askVoters, new Reports(), pen, this::fail);
       boolean standsIn = seat.id() >= plan.ranks();
       Engine.Result result =
           node.engine()
-              .run(
-                  title(),
-                  plan.spec(),
-                  part(),
-                  liaison.brief(),
-                  standsIn,
-                  services,
-                  halted,
-                  desertion);
+              .run(title(), plan.spec(), part(), liaison.brief(), standsIn, services, halted);
       onCpuMillis.accept(result.cpuMillis());
       // The program does not hear of a message that could not be sent.
-      if (sound()) liaison.report(Ending.done(wires.balance()), result.bytes());
+      if (sound()) liaison.report(Ending.done(cohorts.wires().balance()), result.bytes());
     } catch (RuntimeException | Error e) {
       fail(e);
     } finally {
@@ -172,7 +166,9 @@ final class RankRun {
   private final class Reports implements Progress {
     @Override
     public void stage(String name) {
-      liaison.stage(name);
+      stage = name;
+      // The site's status follows the first rank that is no speaker.
+      if (cohorts.cohort().indexOf(seat.rank()) == (plan.hasSpeaker() ? 1 : 0)) liaison.stage(name);
     }
 
     @Override
@@ -223,7 +219,7 @@ final class RankRun {
               reason, node.engine().roomBytes() + cause.lackingBytes(), expectedBytes.get()),
           NOTHING);
     }
-    wires.close(reason);
+    cohorts.close(reason);
   }
 
   private void giveUp(Kind kind, String reason) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.net.raft.Machine;
@@ -62,6 +63,14 @@ public interface Role<S extends SiteState, E, R> extends Machine {
 
   /** What a round on this many accounts asks of the site. It must be quick. */
   Needs needs(RoundSpec spec, long accounts);
+
+  /**
+   * The stages in which a team that loses a node is better dealt out anew. Nothing that it sends
+   * until their end may depend on its size.
+   */
+  default Set<String> earlyStages() {
+    return Set.of();
+  }
 
   /** What a quick look at the site's data shows of an open round's graph, with no team. */
   default Vertices sureVertices(long round) {

@@ -2,6 +2,7 @@ package org.crosscut.site.node;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
@@ -36,14 +37,15 @@ final class Staffing implements Supervisor.Site {
   private final Roll roll;
   private final long round;
   private final Needs estimate;
+  private final Set<String> earlyStages;
 
   private final Builds builds;
   private String build = "";
   private Needs needs;
   private int ranks;
 
-  Staffing(Node node, Roll roll, long round, Needs needs) {
-
+  Staffing(Node node, Roll roll, long round, Needs needs, Set<String> earlyStages) {
+    this.earlyStages = earlyStages;
     this.node = node;
     this.roll = roll;
     this.round = round;
@@ -57,7 +59,9 @@ final class Staffing implements Supervisor.Site {
     return build;
   }
 
-  /** An earlier leader's team, if it is still whole. It waits only for nodes that may be in one. */
+  /**
+   * An earlier leader's team, if enough of it is left. It waits only for nodes that may be in one.
+   */
   Optional<Legacy> inherit(int since, BooleanSupplier calledOff) throws InterruptedException {
     synchronized (roll) {
       while (true) {
@@ -105,7 +109,7 @@ final class Staffing implements Supervisor.Site {
 
   private void settleOn(List<String> team) {
     ranks = team.size();
-    build = roll.buildOf(team.getLast());
+    build = team.stream().map(roll::buildOf).filter(known -> !known.isEmpty()).findAny().orElse("");
   }
 
   @Override
@@ -129,7 +133,12 @@ final class Staffing implements Supervisor.Site {
   }
 
   private int keptRanks() {
-    return estimate.hasSpeaker() ? 0 : ranks;
+    return estimate.hasSpeaker() || roll.distrust(round).mayDealAnew() ? 0 : ranks;
+  }
+
+  @Override
+  public boolean isEarly(String stage) {
+    return earlyStages.contains(stage);
   }
 
   @Override

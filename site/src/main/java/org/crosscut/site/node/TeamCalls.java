@@ -110,7 +110,8 @@ final class TeamCalls {
     open.forEach(call -> call.completeExceptionally(new Aborted(stopped.join())));
   }
 
-  private void tryOnce(String method, String tag, byte[] body, Duration limit, CompletableFuture<byte[]> result) {
+  private void tryOnce(
+      String method, String tag, byte[] body, Duration limit, CompletableFuture<byte[]> result) {
     if (result.isDone()) return;
     long dueMillis = Node.monotonicMillis() + limit.toMillis();
     CompletableFuture<byte[]> call = rpc.call(leader, method, tag, body, limit);

@@ -19,6 +19,22 @@ public final class Distrust {
   private final Map<String, Set<String>> partedFrom = new TreeMap<>();
   private final Map<Integer, List<Host>> tightLosses = new TreeMap<>();
   private final Appetite appetite = new Appetite();
+  private boolean wasEarly;
+  private boolean wasLate;
+
+  /** Notes whether a seat is in a stage that {@link Supervisor.Site#isEarly}. */
+  void noteStage(boolean isEarly) {
+    wasEarly |= isEarly;
+    wasLate |= !isEarly;
+  }
+
+  /**
+   * Whether the next team may have another size. One that has been past the early stages may have
+   * sent other sites what depends on its size.
+   */
+  public boolean mayDealAnew() {
+    return wasEarly && !wasLate;
+  }
 
   public Appetite appetite() {
     return appetite;

@@ -1,6 +1,7 @@
 package org.crosscut.site.team;
 
 import java.util.Objects;
+import java.util.Optional;
 import org.crosscut.net.mesh.Headway;
 import org.crosscut.net.mesh.Seat;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Host {
   final Seat seat;
   final Pulse pulse;
+  final Crawl crawl = new Crawl();
   @Nullable Standing standing;
   @Nullable Ending ending;
 
@@ -30,7 +32,8 @@ final class Host {
   }
 
   /** Returns whether the seat has sent or received anything since it last spoke. */
-  boolean hear(Standing now) {
+  boolean hear(Standing now, long nowMillis) {
+    if (now.demand() != null) crawl.hear(now.demand(), nowMillis);
     long before = messages;
     standing = now;
     messages = now.headway().messages();
@@ -104,6 +107,10 @@ final class Host {
   /** Whether its rank may need more memory than its node has. */
   boolean tight() {
     return standing != null && standing.tight() && ending == null;
+  }
+
+  Optional<String> stage() {
+    return Optional.ofNullable(standing).map(Standing::stage);
   }
 
   long absentMillis() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosscut.net.mesh.Seat;
 
 /**
@@ -14,7 +15,7 @@ import org.crosscut.net.mesh.Seat;
  * @param seats one for each rank, in order
  */
 public record Legacy(String team, List<Seat> seats) {
-  private static final String NOBODY = "the last speaker";
+  private static final String NOBODY = "its last node";
 
   /**
    * One seat that is running or has finished.
@@ -23,32 +24,36 @@ public record Legacy(String team, List<Seat> seats) {
    */
   public record Piece(String team, int ranks, Seat seat, long taken) {}
 
-  /** A team of which no rank is missing. Of two seats that were racing, it has the one ahead. */
-  public static Optional<Legacy> of(List<Piece> pieces) {
-    return of(pieces, false);
-  }
-
-  /** A speaker may be missing, since it needs nobody's log. Its seat is then at no node. */
+  /**
+   * Of two seats that were racing, it has the one ahead. A rank that can be run again may be
+   * missing, if at least half of the team is there. Its seat is then at no node. That holds for a
+   * speaker, but not for a range, since the new leader would lack what it had sent.
+   */
   public static Optional<Legacy> of(List<Piece> pieces, boolean hasSpeaker) {
     return pieces.stream()
         .collect(Collectors.groupingBy(Piece::team, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .flatMap(team -> ifWhole(team, hasSpeaker).stream())
-        .findFirst();
+        .flatMap(team -> ifEnough(team, hasSpeaker).stream())
+        .max(Comparator.comparing(Legacy::hasAllSeats));
   }
 
   public boolean hasAllSeats() {
-    return !seats.getFirst().node().equals(NOBODY);
+    return seats.stream().noneMatch(seat -> seat.node().equals(NOBODY));
   }
 
-  private static Optional<Legacy> ifWhole(List<Piece> team, boolean hasSpeaker) {
+  private static Optional<Legacy> ifEnough(List<Piece> team, boolean hasSpeaker) {
+    int ranks = team.getFirst().ranks;
     Map<Integer, Seat> byRank = new TreeMap<>();
-    if (hasSpeaker) byRank.put(0, new Seat(0, 0, NOBODY));
     team.stream()
         .sorted(Comparator.comparingLong(Piece::taken))
         .forEach(piece -> byRank.put(piece.seat.rank(), piece.seat));
-    return Optional.of(new Legacy(team.getFirst().team, List.copyOf(byRank.values())))
-        .filter(_ -> byRank.size() == team.getFirst().ranks);
+    List<Integer> missing =
+        IntStream.range(0, ranks).filter(rank -> !byRank.containsKey(rank)).boxed().toList();
+    if (hasSpeaker ? !List.of(0).containsAll(missing) : 2 * missing.size() > ranks) {
+      return Optional.empty();
+    }
+    missing.forEach(rank -> byRank.put(rank, new Seat(rank, rank, NOBODY)));
+    return Optional.of(new Legacy(team.getFirst().team, List.copyOf(byRank.values())));
   }
 }

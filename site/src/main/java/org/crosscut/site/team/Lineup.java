@@ -1,8 +1,10 @@
 package org.crosscut.site.team;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +22,7 @@ import org.crosscut.site.NodeConfig.Member;
  *
  * <p>The leader leaves its place to a follower on its machine. Where there are clients, no more
  * voters compute than are useful: one follower, or else the leader at rank 0, as the speaker, and
- * followers as its ranges.
+ * followers as its ranges. Where there is a worker for each district, those are the ranges.
  *
  * @param hasClients whether the leader answers calls that should not wait, as a bank's does
  * @param votersAreApart whether each counts as having a machine of its own, for tests
@@ -118,7 +120,8 @@ public record Lineup(
                 Optional.of(order(ranks, available, needs))
                     .filter(nodes -> ranks > 0 && nodes.size() >= ranks)
                     .map(nodes -> names(nodes.stream().limit(ranks))));
-    return sameSize(earlierRanks, available, needs)
+    return onWorkers(available, needs)
+        .or(() -> sameSize(earlierRanks, available, needs))
         .or(() -> fresh.flatMap(Optional::stream).findFirst());
   }
 
@@ -135,6 +138,35 @@ public record Lineup(
                 .thenComparing(node -> !node.prepared)
                 .thenComparingLong(Candidate::slowness))
         .toList();
+  }
+
+  /**
+   * Each district's range is at the same worker in every round, in the order of their names. Other
+   * workers and then voters fill the places of those that cannot compute.
+   */
+  private Optional<List<String>> onWorkers(Collection<Candidate> available, Needs needs) {
+    int districts = needs.usefulRanks() - 1;
+    List<String> workers =
+        members.stream().filter(node -> !node.voter()).map(Member::name).sorted().toList();
+    if (!needs.hasSpeaker() || districts < 2 || workers.size() < districts) return Optional.empty();
+    List<Candidate> fit = withRoom(available, needs, needs.usefulRanks());
+    List<String> free = names(fit.stream());
+    List<String> voters =
+        Stream.concat(Stream.of(self), choose(fit).stream())
+            .map(Member::name)
+            .filter(free::contains)
+            .toList();
+    if (voters.isEmpty()) return Optional.empty();
+    Iterator<String> others =
+        Stream.concat(workers.stream().skip(districts), voters.stream().skip(1))
+            .filter(free::contains)
+            .iterator();
+    List<String> team = new ArrayList<>(List.of(voters.getFirst()));
+    for (String worker : workers.subList(0, districts)) {
+      if (free.contains(worker)) team.add(worker);
+      else if (others.hasNext()) team.add(others.next());
+    }
+    return Optional.of(team);
   }
 
   private Optional<List<String>> sameSize(int ranks, Collection<Candidate> available, Needs needs) {

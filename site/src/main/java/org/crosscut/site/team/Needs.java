@@ -8,8 +8,8 @@ import java.util.function.IntToLongFunction;
  * @param usefulRanks the most that would make it faster
  * @param mostRanks the most that its program can run on, where memory needs more than are useful
  * @param heapBytesOfRank from the number of ranks, the peak heap of the one that needs most
- * @param hasSpeaker whether a team of several is a speaker and one or two ranges. What such a team
- *     sends does not depend on its size.
+ * @param hasSpeaker whether a team of several is a speaker and ranges. What such a team sends does
+ *     not depend on its size.
  * @param disk for a rank's temporary files
  */
 public record Needs(

@@ -1,6 +1,7 @@
 package org.crosscut.site.team;
 
 import org.crosscut.net.mesh.Headway;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node says of its seat whenever its leader asks.
@@ -9,6 +10,8 @@ import org.crosscut.net.mesh.Headway;
  * @param atWork false only if nothing but a message can move it on
  * @param absentMillis its {@link Absence}
  * @param tight whether the last collection left its heap mostly full
+ * @param demand of its engine; absent from release 0.6
+ * @param stage the last that its program has begun; likewise
  */
 public record Standing(
     int seat,
@@ -17,4 +20,6 @@ public record Standing(
     boolean atWork,
     long absentMillis,
     boolean tight,
-    Motion motion) {}
+    Motion motion,
+    @Nullable Demand demand,
+    @Nullable String stage) {}

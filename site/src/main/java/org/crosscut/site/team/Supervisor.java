@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,13 +20,16 @@ import org.crosscut.site.team.Ending.Kind;
 /**
  * Keeps every rank of one team running somewhere.
  *
- * <p>A rank whose node is silent, mostly absent, parted from another or getting nowhere gets a
- * second seat at a spare, which runs it again from its peers' logs. The two race. The spare takes
- * over once it is ahead, and is let go if the first recovers, so a false alarm costs the team
+ * <p>A rank whose node is silent, mostly absent, crawling, parted from another or getting nowhere
+ * gets a second seat at a spare, which runs it again from its peers' logs. The two race. The spare
+ * takes over once it is ahead, and is let go if the first recovers, so a false alarm costs the team
  * nothing and alarms can be early. Only without a spare does long trouble end the team.
  *
- * <p>A bank's two ranges are not replayed: their {@link Pairing} has one take over from the other.
+ * <p>A bank's {@link Ranges} are not replayed: one that is in trouble leaves, and the others go on.
  * Its speaker, and a range that is alone, need no log to be run again.
+ *
+ * <p>A node that runs two ranks halves its team's speed. So a team that has done little, and has no
+ * idle spare, ends instead. The next one deals the work out over the nodes that remain.
  *
  * <p>Ranks are meant to be deterministic, but the result does not rest on that: after any replay it
  * counts only if the seats' hashes show that each received just what the others sent.
@@ -39,6 +43,8 @@ public final class Supervisor {
 
   /** For each rank, and one more for trouble that lasts. So any tangle of faults ends the team. */
   private static final int EARLY_STAND_INS = 3;
+
+  private static final int PEERS = 7;
 
   /** More than any one attempt makes, so that no id is used twice in a team. */
   private static final int SEATS_AN_ATTEMPT = 1 << 16;
@@ -60,6 +66,11 @@ public final class Supervisor {
 
     /** Whether rank 0 is a speaker, and the others are ranges. */
     default boolean hasSpeaker() {
+      return false;
+    }
+
+    /** Whether a smaller team that starts again would overtake one that has got to this stage. */
+    default boolean isEarly(String stage) {
       return false;
     }
 
@@ -91,7 +102,7 @@ public final class Supervisor {
   private final Distrust distrust;
   private final Partings partings;
   private final Deadline deadline;
-  private final Pairing pairing;
+  private final Ranges ranges;
   private final boolean isInherited;
   private final int[] standIns;
   private int seatsMade;
@@ -120,7 +131,7 @@ public final class Supervisor {
     this.site = site;
     this.standIns = new int[seats.size()];
     this.deadline = new Deadline(nowMillis);
-    this.pairing = new Pairing(nowMillis);
+    this.ranges = new Ranges(nowMillis);
     this.isInherited = seatsMade > seats.size();
     this.seatsMade = seatsMade;
     for (Seat seat : seats) {
@@ -142,7 +153,7 @@ public final class Supervisor {
 
   public void hear(Standing standing, long nowMillis) {
     Host host = bySeat.get(standing.seat());
-    if (host != null && host.hear(standing)) deadline.moved(nowMillis);
+    if (host != null && host.hear(standing, nowMillis)) deadline.moved(nowMillis);
   }
 
   /** Returns the seat's rank if this is the result that counts for it. */
@@ -156,9 +167,15 @@ public final class Supervisor {
         : OptionalInt.empty();
   }
 
-  /** Whether each rank has finished, or has left. */
+  /**
+   * Whether each rank has finished, or has left. A range that has finished knows that all have done
+   * their work, and would never answer those that regroup.
+   */
   public boolean hasAllResults() {
-    return all().allMatch(host -> balanceByRank.containsKey(host.seat.rank()));
+    Predicate<Host> finished = host -> balanceByRank.containsKey(host.seat.rank());
+    boolean excused =
+        hosts.stream().anyMatch(List::isEmpty) && all().filter(this::isRange).anyMatch(finished);
+    return all().allMatch(finished.or(host -> excused && isRange(host)));
   }
 
   /** May change the {@link #seats}. Returns the team's ending once it has one. */
@@ -170,13 +187,17 @@ public final class Supervisor {
               ? Ending.done(0)
               : Ending.of(Kind.ABORTED, "a rank sent other messages when it was run again"));
     }
-    all().forEach(host -> host.watch(nowMillis));
+    for (Host host : all().toList()) {
+      host.watch(nowMillis);
+      host.crawl.compareWith(peersOf(host));
+      host.stage().map(site::isEarly).ifPresent(distrust::noteStage);
+    }
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
     for (Host host : all().toList()) {
       Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
       if (trouble != null) host.suffer(trouble, nowMillis);
     }
-    if (isPaired(1)) pairing.watch(otherRange(2), otherRange(1), nowMillis);
+    ranges.watch(seatedRanges(), nowMillis);
     for (int rank = 0; rank < hosts.size(); rank++) {
       Optional<Ending> ending = tend(rank, nowMillis);
       if (ending.isPresent()) return ending;
@@ -212,8 +233,8 @@ public final class Supervisor {
     Host host = seated.getFirst();
     Ending loss = host.loss(nowMillis);
     if (loss != null) return replace(host, loss, nowMillis);
-    if (isPaired(rank) && needed(host)) {
-      Optional<String> complaint = pairing.complaint(host, otherRange(rank), nowMillis);
+    if (canLeave(host) && needed(host)) {
+      Optional<String> complaint = ranges.complaint(host, seatedRanges(), nowMillis);
       if (complaint.isPresent()) return handOver(host, complaint.get());
     }
     Trouble trouble = host.trouble;
@@ -260,7 +281,7 @@ public final class Supervisor {
       return Optional.of(replayed() ? Ending.of(Kind.ABORTED, loss.reason()) : loss);
     }
     if (!needed(host)) return Optional.empty();
-    if (isPaired(host.seat.rank())) return handOver(host, loss.reason());
+    if (canLeave(host)) return handOver(host, loss.reason());
     distrust.passOver(host.node());
     // A program that fails at a second node would fail at every spare in turn.
     boolean failedAgain = host.ending != null && !host.done() && host.seat.id() >= hosts.size();
@@ -271,16 +292,27 @@ public final class Supervisor {
     return Optional.empty();
   }
 
-  /** Whether the rank is one of two ranges that both have their seats. */
-  private boolean isPaired(int rank) {
-    return site.hasSpeaker()
-        && rank > 0
-        && hosts.size() == 3
-        && hosts.stream().noneMatch(List::isEmpty);
+  private boolean isRange(Host host) {
+    return site.hasSpeaker() && host.seat.rank() > 0;
   }
 
-  private Host otherRange(int rank) {
-    return hosts.get(3 - rank).getFirst();
+  /** Whether it is one of several ranges. */
+  private boolean canLeave(Host host) {
+    return isRange(host) && seatedRanges().size() > 1;
+  }
+
+  private List<Host> seatedRanges() {
+    return hosts.stream().flatMap(seats -> seats.stream().limit(1)).filter(this::isRange).toList();
+  }
+
+  /** A few, so that a large team's step stays short. A speaker's work is no measure for others. */
+  private List<Crawl> peersOf(Host host) {
+    return all()
+        .filter(other -> !other.node().equals(host.node()))
+        .filter(other -> !site.hasSpeaker() || isRange(other))
+        .limit(PEERS)
+        .map(other -> other.crawl)
+        .toList();
   }
 
   /** A new leader may not have all that the range had sent in its finished steps. */
@@ -288,8 +320,8 @@ public final class Supervisor {
     distrust.passOver(range.node());
     if (isInherited) return Optional.of(Ending.of(Kind.ABORTED, reason));
     site.note(
-        "%s runs its step alone, and so that of rank %d again, since %s"
-            .formatted(otherRange(range.seat.rank()).node(), range.seat.rank(), reason));
+        "the other ranges run the step of rank %d again, since %s"
+            .formatted(range.seat.rank(), reason));
     dismiss(range, reason);
     return Optional.empty();
   }
@@ -307,7 +339,7 @@ public final class Supervisor {
   private boolean standIn(Host host, Trouble trouble, long nowMillis) {
     int rank = host.seat.rank();
     if (unrepeatable.contains(rank)
-        || isPaired(rank)
+        || canLeave(host)
         || standIns[rank] >= EARLY_STAND_INS + (trouble.lasting() ? 1 : 0)) {
       return false;
     }
@@ -324,14 +356,15 @@ public final class Supervisor {
             spare.room
                 + ((site.hasSpeaker() && rank == 0) || withSpeaker.contains(spare.node) ? 1 : 0);
     boolean late = trouble.millis() >= SHARE_MILLIS;
+    boolean doubles = late && !distrust.mayDealAnew();
     boolean risky = host.tight() || distrust.mayExhaust(rank);
     Optional<Spare> found =
         site.spares().stream()
             .filter(spare -> !triedAgain.contains(spare.node))
             .filter(spare ->
                 !spare.node.equals(host.node()) && (trouble.lasting() || !passedOver(spare)))
-            .filter(
-                spare -> load.getOrDefault(spare.node, 0L) < (late ? room.applyAsLong(spare) : 1))
+            .filter(spare ->
+                load.getOrDefault(spare.node, 0L) < (doubles ? room.applyAsLong(spare) : 1))
             .filter(spare -> !spare.reserved || ((late || !spare.needed) && !risky))
             .min(
                 Comparator.comparing(this::passedOver)

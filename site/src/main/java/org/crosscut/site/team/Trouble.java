@@ -31,6 +31,10 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
       boolean lasting = absentMillis >= Pulse.LOST_MILLIS && worthLeaving.test(host);
       return new Trouble(node + " is stopped for most of the time", absentMillis, lasting, false);
     }
+    if (!host.done() && host.crawl.millis() >= Crawl.LASTING_MILLIS) {
+      String reason = node + " is far slower than the others";
+      return new Trouble(reason, host.crawl.millis(), worthLeaving.test(host), false);
+    }
     long silentMillis = host.pulse.silentMillis(nowMillis);
     return silentMillis >= Pulse.SUSPECT_MILLIS
         ? new Trouble(node + " is slow to answer", silentMillis, false, false)

@@ -15,7 +15,8 @@
  *       {@link org.crosscut.site.team.Standing} and {@link org.crosscut.site.team.Ending}, and has
  *       spares run the ranks that are in trouble. {@code Partings} finds nodes that have lost each
  *       other, {@link org.crosscut.site.team.Stillness} a seat that gets nowhere, and {@code
- *       Deadline} a team whose steps do not end. A bank's two ranges have a {@code Pairing}.
+ *       Deadline} a team whose steps do not end. {@code Crawl} finds a slow machine by its {@link
+ *       org.crosscut.site.team.Demand}, and {@code Ranges} watches a bank's ranges.
  * </ul>
  */
 package org.crosscut.site.team;

@@ -23,6 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
@@ -32,7 +33,7 @@ import org.crosscut.base.Periodic;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.Weighting;
-import org.crosscut.bsp.Wires;
+import org.crosscut.bsp.Wires.Message;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -50,7 +51,6 @@ class EngineTest {
 
   private final Loopback node = new Loopback();
   private final Queue<String> marks = new ConcurrentLinkedQueue<>();
-  private final CompletableFuture<byte[]> desertion = node.topic("answer is awaited");
   private List<String> command;
   private Engine engine;
 
@@ -82,7 +82,7 @@ class EngineTest {
 
   @Test
   void messagesOfAnyLengthComeBackWholeAndCrossTheNodeInPieces() {
-    int piece = NodeCalls.PIECE_BYTES;
+    int piece = Cohort.PIECE_BYTES;
     for (int length : new int[] {0, 1, piece - 1, piece, piece + 1, 3 * piece, 5 * piece + 77}) {
       assertArrayEquals(noise(length), run("echo " + length));
     }
@@ -177,7 +177,7 @@ class EngineTest {
         new RankServices(
             node, node, (_, _, request) -> request, node.staged::complete, noted, _ -> {});
     return engine
-        .run("test", SPEC, Part.WHOLE, script.getBytes(UTF_8), standsIn, services, halt, desertion)
+        .run("test", SPEC, Part.WHOLE, script.getBytes(UTF_8), standsIn, services, halt)
         .bytes();
   }
 
@@ -188,7 +188,7 @@ class EngineTest {
   }
 
   /** Gives back what was sent. */
-  private static final class Loopback implements Wires, Courier {
+  private static final class Loopback implements Mates, Courier {
     final AtomicInteger longestPiece = new AtomicInteger();
     final CountDownLatch abandoned = new CountDownLatch(1);
     final CompletableFuture<String> staged = new CompletableFuture<>();
@@ -206,12 +206,22 @@ class EngineTest {
     }
 
     @Override
-    public int size() {
+    public int ranks() {
       return 2;
     }
 
     @Override
-    public void send(int to, Message message) {
+    public List<Integer> cohort() {
+      return topic("answer is awaited").isDone() ? List.of(0) : List.of(0, 1);
+    }
+
+    @Override
+    public void watch(IntConsumer listener) {
+      var _ = topic("answer is awaited").thenRun(() -> listener.accept(1));
+    }
+
+    @Override
+    public void send(int cohort, int to, Message message) {
       longestPiece.accumulateAndGet(message.body().length, Math::max);
       pieces.add(message);
     }
@@ -222,7 +232,7 @@ class EngineTest {
     }
 
     @Override
-    public Message receive(int from) {
+    public Message receive(int cohort, int from) {
       return pieces.remove();
     }
 
@@ -268,9 +278,10 @@ class EngineTest {
 
     private static byte[] desert(Rank rank) {
       assertThrows(Aborted.class, () -> rank.untilDeserted().receive(1, "answer"));
-      assertTrue(rank.isDeserted().getAsBoolean());
+      assertEquals(1, rank.survivors().get().orElseThrow().size());
+      assertTrue(rank.survivors().get().isEmpty());
       rank.courier().send(1, "answer", noise(9));
-      return rank.courier().receive(1, "answer");
+      return rank.untilDeserted().receive(1, "answer");
     }
 
     private static byte[] echo(Rank rank, byte[] message) {

@@ -60,7 +60,8 @@ class LineupTest {
   @Test
   void aRoundGoesWhereItsFilesFitAndTheAdviceMakesRoom() {
     Lineup lineup = new Lineup(List.of(A, D, E), A, true);
-    Needs needs = new Needs(1, 3, _ -> 1, true, (ranks, _) -> (900L << 20) / Math.max(1, ranks - 1));
+    Needs needs =
+        new Needs(1, 3, _ -> 1, true, (ranks, _) -> (900L << 20) / Math.max(1, ranks - 1));
     assertEquals(Optional.of(List.of("e")), lineup.team(disks(0, 0, 900), needs, 0));
     assertEquals(Optional.of(List.of("a")), lineup.team(disks(900, 0, 0), needs, 0));
     assertEquals(Optional.of(List.of("a", "d", "e")), lineup.team(disks(450, 450, 450), needs, 0));
@@ -131,6 +132,16 @@ class LineupTest {
     assertEquals(List.of("e", "a", "d"), team(new Lineup(five, E, true), up(five), 3));
     List<Member> local = List.of(A, B, C);
     assertEquals(List.of("b", "a", "c"), team(new Lineup(local, B, true, true), up(local), 3));
+  }
+
+  @Test
+  void eachDistrictKeepsItsWorkerAndAVoterFillsAGap() {
+    List<Member> all = withWorkers(4, A, D);
+    Lineup lineup = new Lineup(all, A, true);
+    Needs four = new Needs(5, 5, _ -> 1, true);
+    assertEquals(Optional.of(List.of("a", "w0", "w1", "w2", "w3")), lineup.team(up(all), four, 0));
+    List<Member> left = List.of(A, D, all.get(5), all.get(4), all.get(2));
+    assertEquals(Optional.of(List.of("a", "w0", "d", "w2", "w3")), lineup.team(up(left), four, 0));
   }
 
   @Test

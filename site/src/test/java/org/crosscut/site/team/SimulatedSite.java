@@ -109,7 +109,8 @@ final class SimulatedSite implements Supervisor.Site {
 
     Standing standing() {
       Headway headway = new Headway(finished, Collections.nCopies(ranks, sent), awaited());
-      return new Standing(seat.id(), headway, false, true, absence.millis(), false, Motion.MOVING);
+      return new Standing(
+          seat.id(), headway, false, true, absence.millis(), false, Motion.MOVING, null, null);
     }
   }
 

@@ -13,12 +13,18 @@ import org.crosscut.net.mesh.Seat;
 import org.crosscut.site.team.Ending.Kind;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Programs that go wrong, on nodes that do not. {@link TeamSimulationTest} has the opposite. */
 class SupervisorTest implements Supervisor.Site {
   private final Map<String, Pulse> pulses = new HashMap<>();
   private final Distrust distrust = new Distrust();
   private final Supervisor supervisor = new Supervisor(List.of("a", "b"), this, distrust, 0);
+  private List<Supervisor.Spare> spares =
+      List.of(
+          new Supervisor.Spare("c", 1, false, false), new Supervisor.Spare("voter", 1, true, true));
 
   @Test
   void afterAReplayTheResultCountsOnlyIfAllThatWasSentWasReceived() {
@@ -90,7 +96,7 @@ class SupervisorTest implements Supervisor.Site {
 
   private static Standing tight(int seat) {
     return new Standing(
-        seat, new Headway(7, List.of(3, 0), null), false, true, 0, true, Motion.MOVING);
+        seat, new Headway(7, List.of(3, 0), null), false, true, 0, true, Motion.MOVING, null, null);
   }
 
   @Test
@@ -123,16 +129,18 @@ class SupervisorTest implements Supervisor.Site {
         wait == null && !awaitsSite,
         0,
         false,
-        Motion.MOVING);
+        Motion.MOVING,
+        null,
+        null);
   }
 
   @Test
   void aTeamIsIdleOnlyWhileNoRankHasWorkBesideItsWaitForASite() {
     Headway none = new Headway(0, List.of(0, 0), null);
-    supervisor.hear(new Standing(0, none, true, false, 0, false, Motion.MOVING), 0);
-    supervisor.hear(new Standing(1, none, true, true, 0, false, Motion.MOVING), 0);
+    supervisor.hear(new Standing(0, none, true, false, 0, false, Motion.MOVING, null, null), 0);
+    supervisor.hear(new Standing(1, none, true, true, 0, false, Motion.MOVING, null, null), 0);
     assertFalse(supervisor.idle(0));
-    supervisor.hear(new Standing(1, none, false, false, 0, false, Motion.MOVING), 0);
+    supervisor.hear(new Standing(1, none, false, false, 0, false, Motion.MOVING, null, null), 0);
     assertTrue(supervisor.idle(0));
   }
 
@@ -142,14 +150,64 @@ class SupervisorTest implements Supervisor.Site {
     Legacy.Piece behind = new Legacy.Piece("t", 2, new Seat(2, 0, "c"), 4);
     Legacy.Piece second = new Legacy.Piece("t", 2, new Seat(1, 1, "b"), 9);
     Legacy.Piece stranger = new Legacy.Piece("u", 2, new Seat(1, 1, "d"), 9);
-    assertEquals(Optional.empty(), Legacy.of(List.of(first, behind, stranger)));
 
-    Legacy legacy = Legacy.of(List.of(second, first, behind, stranger)).orElseThrow();
+    Legacy legacy = Legacy.of(List.of(second, first, behind, stranger), false).orElseThrow();
     Supervisor heir = new Supervisor(legacy, 2, this, new Distrust(), 0);
     assertEquals(List.of(first.seat(), second.seat()), heir.seats());
     heir.ended(0, Ending.done(5));
     heir.ended(1, Ending.done(-6));
     assertEquals(aborted("a rank sent other messages when it was run again"), heir.step(0));
+  }
+
+  @Test
+  void aRankThatDiedWithTheLeaderIsRunAgainUnlessMostDid() {
+    Legacy.Piece second = new Legacy.Piece("t", 3, new Seat(1, 1, "a"), 9);
+    Legacy.Piece third = new Legacy.Piece("t", 3, new Seat(2, 2, "b"), 9);
+    assertEquals(Optional.empty(), Legacy.of(List.of(second), false));
+
+    Legacy legacy = Legacy.of(List.of(second, third), false).orElseThrow();
+    pulse(legacy.seats().getFirst().node()).refused();
+    Supervisor heir = new Supervisor(legacy, 2, this, new Distrust(), 0);
+    assertEquals(Optional.empty(), heir.step(0));
+    assertEquals(List.of("c", "a", "b"), heir.seats().stream().map(Seat::node).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"early", "late"})
+  void aNodeRunsASecondRankOnlyWhenTheTeamHasDoneMuch(String stage) {
+    spares = List.of(new Supervisor.Spare("a", 2, false, false));
+    supervisor.hear(working(0, Demand.NONE, "early"), 0);
+    supervisor.hear(working(1, Demand.NONE, stage), 0);
+    pulse("b").refused();
+    boolean early = isEarly(stage);
+    assertEquals(early ? aborted("b does not answer") : Optional.empty(), supervisor.step(0));
+    assertEquals(early, distrust.mayDealAnew());
+  }
+
+  /** The first seat works for 2 s, and then waits for the second. */
+  @ParameterizedTest
+  @CsvSource({
+    "90, 22, 60, true",
+    "90, 22, 7, false",
+    "90, 50, 60, false",
+    "22, 22, 60, false",
+  })
+  void aSeatCrawlsIfItLongGetsFarLessOfItsCoresThanAnother(
+      int firstPercent, int secondPercent, int seconds, boolean raced) {
+    long racedMillis = -1;
+    for (long now = 0; now <= seconds * 1000L && racedMillis < 0; now += 250) {
+      long worked = Math.min(now, 2000);
+      supervisor.hear(working(0, new Demand(4 * worked, worked * firstPercent / 25), "late"), now);
+      supervisor.hear(working(1, new Demand(4 * now, now * secondPercent / 25), "late"), now);
+      assertEquals(Optional.empty(), supervisor.step(now));
+      if (supervisor.seats().contains(new Seat(2, 1, "c"))) racedMillis = now;
+    }
+    assertEquals(raced ? Crawl.LASTING_MILLIS : -1, racedMillis);
+  }
+
+  private static Standing working(int seat, Demand demand, String stage) {
+    Headway none = new Headway(0, List.of(0, 0), null);
+    return new Standing(seat, none, false, true, 0, false, Motion.MOVING, demand, stage);
   }
 
   private static Optional<Ending> aborted(String reason) {
@@ -169,8 +227,12 @@ class SupervisorTest implements Supervisor.Site {
 
   @Override
   public List<Supervisor.Spare> spares() {
-    return List.of(
-        new Supervisor.Spare("c", 1, false, false), new Supervisor.Spare("voter", 1, true, true));
+    return spares;
+  }
+
+  @Override
+  public boolean isEarly(String stage) {
+    return stage.equals("early");
   }
 
   @Override

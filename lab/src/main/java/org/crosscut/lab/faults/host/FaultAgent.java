@@ -42,7 +42,8 @@ public final class FaultAgent implements ClassFileTransformer {
   private static final String FILE = "java.io.File";
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
   private static final String STAGES = "org.crosscut.site.engine.StageLog";
-  private static final String PARCELS = "org.crosscut.protocol.flows.Parcels";
+  private static final List<String> SENDERS =
+      List.of("org.crosscut.protocol.flows.Parcels", "org.crosscut.site.engine.NodeCalls");
   private static final String LINK = "org.crosscut.net.link.Link";
   private static final String LEDGER = "org.crosscut.ledger.Ledger";
   private static final String PUMP = "org.crosscut.net.link.Pump";
@@ -95,9 +96,9 @@ public final class FaultAgent implements ClassFileTransformer {
       return rewrite(bytes, "start", FaultAgent::hookThreadStart);
     }
     if (name.equals(STAGES)) {
-      return rewrite(bytes, "stage", first(code -> hookStage(code, 1)));
+      return rewrite(bytes, "stage|span", first(code -> hookStage(code, 1)));
     }
-    if (name.equals(PARCELS)) {
+    if (SENDERS.contains(name)) {
       return rewrite(bytes, "send", first(code -> hookStage(code, 2)));
     }
     if (name.equals(LINK)) {

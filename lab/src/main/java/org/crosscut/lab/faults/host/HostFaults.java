@@ -98,8 +98,8 @@ public final class HostFaults {
   }
 
   /**
-   * Has the node's ranks wait as they begin a stage of a round, or send on a topic of the search
-   * for flows, until another is named, or "".
+   * Has the node's ranks wait as they begin a stage or span of a round, or send on a topic, until
+   * another is named, or "".
    */
   public void holdAtStage(String node, String stage) {
     set(node, Hooks.STAGE_AT, stage.hashCode());

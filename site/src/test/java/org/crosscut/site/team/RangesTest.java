@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A speaker at the leader, and two ranges. */
-class PairingTest implements Supervisor.Site {
+class RangesTest implements Supervisor.Site {
   private static final Seat SPEAKER = new Seat(0, 0, "leader");
   private static final Seat FIRST = new Seat(1, 1, "a");
   private static final Seat SECOND = new Seat(2, 2, "b");
@@ -36,13 +36,13 @@ class PairingTest implements Supervisor.Site {
   @Test
   void aShortPauseIsWaitedOutAndSoIsTroubleThatBothHave() {
     pulse("b").asked(0);
-    supervisor.step(Pairing.TROUBLE_MILLIS - 1);
+    supervisor.step(Ranges.TROUBLE_MILLIS - 1);
     assertEquals(List.of(SPEAKER, FIRST, SECOND), supervisor.seats());
     pulse("a").asked(0);
-    supervisor.step(Pairing.TROUBLE_MILLIS);
+    supervisor.step(Ranges.TROUBLE_MILLIS);
     assertEquals(List.of(SPEAKER, FIRST, SECOND), supervisor.seats());
     pulse("a").answered(1);
-    supervisor.step(Pairing.TROUBLE_MILLIS + 1);
+    supervisor.step(Ranges.TROUBLE_MILLIS + 1);
     assertEquals(List.of(SPEAKER, FIRST), supervisor.seats());
   }
 
@@ -51,13 +51,26 @@ class PairingTest implements Supervisor.Site {
     supervisor.hear(standing(0, null, true), 0);
     supervisor.hear(standing(1, new Headway.Wait(2, 0, 0), false), 0);
     supervisor.hear(standing(2, null, false), 0);
-    long later = 2 * Pairing.CRAWL_MILLIS;
+    long later = 2 * Ranges.HOLD_UP_MILLIS;
     supervisor.step(later);
     supervisor.hear(standing(2, null, true), later);
-    supervisor.step(later + Pairing.CRAWL_MILLIS - 1);
+    supervisor.step(later + Ranges.HOLD_UP_MILLIS - 1);
     assertEquals(List.of(SPEAKER, FIRST, SECOND), supervisor.seats());
-    supervisor.step(later + Pairing.CRAWL_MILLIS);
+    supervisor.step(later + Ranges.HOLD_UP_MILLIS);
     assertEquals(List.of(SPEAKER, FIRST), supervisor.seats());
+  }
+
+  @Test
+  void ofManyRangesEachMayLeaveAndOneThatHasFinishedExcusesThoseThatRegroup() {
+    Supervisor many =
+        new Supervisor(List.of("leader", "a", "b", "c", "d"), this, new Distrust(), 0);
+    many.ended(0, Ending.done(0));
+    pulse("a").refused();
+    pulse("c").refused();
+    assertEquals(Optional.empty(), many.step(0));
+    assertEquals(List.of("leader", "b", "d"), many.seats().stream().map(Seat::node).toList());
+    many.ended(4, Ending.done(0));
+    assertEquals(Optional.of(Ending.done(0)), many.step(1));
   }
 
   @Test
@@ -85,7 +98,8 @@ class PairingTest implements Supervisor.Site {
 
   private static Standing standing(int seat, Headway.@Nullable Wait wait, boolean atWork) {
     Headway headway = new Headway(0, List.of(0, 0, 0), wait);
-    return new Standing(seat, headway, !atWork && wait == null, atWork, 0, false, Motion.MOVING);
+    return new Standing(
+        seat, headway, !atWork && wait == null, atWork, 0, false, Motion.MOVING, null, null);
   }
 
   @Override
