@@ -1,5 +1,6 @@
 package org.crosscut.net.gateway;
 
+import java.util.List;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class Assembler {
   private final Map<Fingerprint, Long> offsets = new ConcurrentHashMap<>();
   private final Map<Fingerprint, String> porters = new ConcurrentHashMap<>();
   private final Map<Fingerprint, Integer> losses = new ConcurrentHashMap<>();
+  private final ReadAhead readAhead = new ReadAhead();
   private volatile Position lacks = Position.NONE;
   private @Nullable Message open;
   private int filled;
@@ -82,6 +84,11 @@ final class Assembler {
 
   private synchronized void lose(Fingerprint body, long offset) {
     if (offsets.remove(body, offset)) losses.merge(body, 1, Integer::sum);
+  }
+
+  /** As {@link ReadAhead#after}, without those that are here. */
+  List<Fingerprint> wantedAfter(Fingerprint body) {
+    return readAhead.after(body).stream().filter(next -> !offsets.containsKey(next)).toList();
   }
 
   /** The porter that was given the body, unless it is here. */
@@ -141,6 +148,7 @@ final class Assembler {
       }
       case Packet.Placed(Label label, String porter) -> {
         porters.put(label.body(), porter);
+        readAhead.placed(label.body(), porter);
         sink.accept(label);
       }
       case Packet.Opening(Label label) -> {

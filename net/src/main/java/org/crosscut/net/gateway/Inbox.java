@@ -127,9 +127,12 @@ final class Inbox {
       throws IOException, InterruptedException {
     for (Fingerprint body; (body = take(attempt, topic)) != null; ) {
       CountDownLatch news = newsOf(topic);
+      Consumer<Fingerprint> want = one -> ask.accept(new Packet.Lost(round, one, assembler.losses(one)));
+      // What is asked for last leaves first.
+      assembler.wantedAfter(body).reversed().forEach(want);
       byte[] bytes = readUnlessLost(body);
       if (bytes != null) return bytes;
-      ask.accept(new Packet.Lost(round, body, assembler.losses(body)));
+      want.accept(body);
       var _ = news.await(ASK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
     }
     return null;
