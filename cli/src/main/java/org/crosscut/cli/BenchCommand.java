@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.lab.bench.BulkBench;
+import org.crosscut.lab.bench.FaultBench;
 import org.crosscut.lab.bench.HubBench;
 import org.crosscut.lab.bench.NameBench;
 import org.crosscut.lab.bench.NightsBench;
@@ -42,7 +43,8 @@ final class BenchCommand extends Action {
     NIGHTS,
     NAMES,
     HUB,
-    TRACES
+    TRACES,
+    FAULTS
   }
 
   @Parameters(
@@ -54,7 +56,8 @@ final class BenchCommand extends Action {
         "nights: a month with a window of seven days, as accounts come and go.",
         "names: one voter's table of transaction ids, alone, as it grows.",
         "hub: the hub's round alone, in this process, on made-up uploads.",
-        "traces: the alerts that reports of scams bring, and how soon."
+        "traces: the alerts that reports of scams bring, and how soon.",
+        "faults: what one killed, paused or slow node costs a round, under a live feed."
       })
   private Kind kind;
 
@@ -117,6 +120,9 @@ final class BenchCommand extends Action {
   @Option(names = "--reports", paramLabel = "N", description = "traces: of each of 12 shapes.")
   private int reports = 10;
 
+  @Option(names = "--count", paramLabel = "N", description = "faults: how many, each in a round.")
+  private int faults = 16;
+
   @Override
   void run(Terminal terminal) throws IOException {
     long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
@@ -164,6 +170,7 @@ final class BenchCommand extends Action {
                 Objects.requireNonNullElse(nights, 1),
                 line -> terminal.print("%s", line));
         case TRACES -> new TraceBench(rig, accounts, reports, chosen).run(cluster, nodesPerSite);
+        case FAULTS -> new FaultBench(rig, accounts, k, chosen).run(faults);
         case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));
       }
     }

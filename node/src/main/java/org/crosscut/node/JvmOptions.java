@@ -42,7 +42,7 @@ public final class JvmOptions {
   /** Of the node's own options, those that its engine takes too. An agent's port is taken. */
   private static final Pattern INHERITED =
       Pattern.compile(
-          "-XX:ActiveProcessorCount=.*|-Xbootclasspath/a:.*|-Dcrosscut\\.(threads|engines|dividedPairs)=.*|-Dorg\\.slf4j\\..*|-Djava\\.net\\.prefer.*");
+          "-XX:ActiveProcessorCount=.*|-Xbootclasspath/a:.*|-Dcrosscut\\.(threads|engines|dividedPairs|longUploadEdges)=.*|-Dorg\\.slf4j\\..*|-Djava\\.net\\.prefer.*");
 
   /** What the node itself and both JVMs' own needs take of a machine. */
   private static final long BESIDE_ENGINE_BYTES = 1L << 30;

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -170,6 +171,17 @@ public final class Feeder {
    * acknowledge. {@code rate} counts the transfers of all banks, also those that others feed.
    */
   public long live(int rate, Duration length, Consumer<String> figures) {
+    return live(
+        rate,
+        length,
+        (began, micros) -> {
+          figures.accept("from %tT: %s".formatted(began, OpenLoop.summary(micros)));
+          return true;
+        });
+  }
+
+  /** The same, until {@code goesOn}, which hears each span's microseconds, says no. */
+  public long live(int rate, Duration length, BiPredicate<LocalTime, Histogram> goesOn) {
     double callsASecond = (double) rate / LIVE_TRANSFERS_A_BATCH * banks.length;
     Queue<Runnable> ready = new ArrayDeque<>();
     AtomicInteger chunk = new AtomicInteger();
@@ -186,7 +198,7 @@ public final class Feeder {
       LocalTime began = LocalTime.now().truncatedTo(ChronoUnit.SECONDS);
       Histogram micros =
           OpenLoop.run(callsASecond, span, _ -> ready.isEmpty() ? () -> {} : ready.remove());
-      figures.accept("from %tT: %s".formatted(began, OpenLoop.summary(micros)));
+      if (!goesOn.test(began, micros)) break;
     }
     return owned.sum();
   }

@@ -1,8 +1,8 @@
 package org.crosscut.net.gateway;
 
-import java.util.List;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -127,7 +127,8 @@ final class Inbox {
       throws IOException, InterruptedException {
     for (Fingerprint body; (body = take(attempt, topic)) != null; ) {
       CountDownLatch news = newsOf(topic);
-      Consumer<Fingerprint> want = one -> ask.accept(new Packet.Lost(round, one, assembler.losses(one)));
+      Consumer<Fingerprint> want =
+          one -> ask.accept(new Packet.Lost(round, one, assembler.losses(one)));
       // What is asked for last leaves first.
       assembler.wantedAfter(body).reversed().forEach(want);
       byte[] bytes = readUnlessLost(body);
