@@ -41,11 +41,10 @@ class WorkersTest {
   private static final List<List<String>> STAGES =
       List.of(
           List.of("read", "sample", "regions"),
-          List.of("names", "label table", "labels"),
+          List.of("tiles", "label table", "labels"),
           List.of("resistances", "solve at hub", "refine at banks"),
           List.of("measure", "refine", "score"),
-          List.of("sample", "score at hub", "sparsify"),
-          List.of("alignment", "tiles", "components"));
+          List.of("alignment", "score at hub", "sparsify"));
 
   enum Fault {
     KILLED,
