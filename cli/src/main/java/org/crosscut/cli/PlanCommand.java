@@ -1,6 +1,7 @@
 package org.crosscut.cli;
 
 import java.util.Locale;
+import org.crosscut.ledger.LedgerSize;
 import org.crosscut.node.plan.SitePlan;
 import org.crosscut.node.plan.Workload;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +60,11 @@ final class PlanCommand extends Action {
       description = "A window's pairs of accounts, as a share of its transfers.")
   private double distinct = 0.44;
 
-  @Option(names = "--no-transaction-ids", description = "Rows have no ids.")
-  private boolean noIds;
+  @Option(
+      names = "--kept-ids",
+      paramLabel = "N",
+      description = "The bank's limit on transaction ids, or 0 if rows have none.")
+  private long keptIds = LedgerSize.USUAL_NAMES_LIMIT;
 
   @Option(names = "--voters", paramLabel = "N", description = "At each site.")
   private int voters = 3;
@@ -70,7 +74,7 @@ final class PlanCommand extends Action {
 
   @Override
   void run(Terminal terminal) {
-    Workload load = new Workload(accounts, rate, days, banks, crossing, distinct, !noIds);
+    Workload load = new Workload(accounts, rate, days, banks, crossing, distinct, keptIds);
     double own = share == null ? 1.0 / banks : share;
     long machineBytes = (long) (memory * GIB);
     SitePlan bank = SitePlan.ofBank(load, own, paid == null ? own : paid, voters, machineBytes);

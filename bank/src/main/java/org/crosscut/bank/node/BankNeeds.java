@@ -1,8 +1,10 @@
 package org.crosscut.bank.node;
 
+import java.util.SplittableRandom;
 import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.base.Levels;
+import org.crosscut.ledger.Accounts;
 import org.crosscut.site.team.Needs;
 
 /**
@@ -17,17 +19,32 @@ public final class BankNeeds {
   static final long ROUND_BYTES = 11;
 
   /** The same for each id. */
-  private static final long ROUND_BYTES_AN_ID = 0;
+  private static final long ROUND_BYTES_AN_ID = 25;
+
+  private static final int SAMPLED_IDS = 256;
 
   private BankNeeds() {}
 
+  /** About what share of the dictionary is this bank's own. */
+  static double ownShare(Accounts accounts, int bank) {
+    return new SplittableRandom(0)
+        .ints(SAMPLED_IDS, 0, Math.max(1, accounts.size()))
+        .filter(id -> id < accounts.size() && accounts.has(id))
+        .map(id -> accounts.bank(id) == bank ? 1 : 0)
+        .average()
+        .orElse(1);
+  }
+
   /**
    * @param ids the size of the bank's dictionary
+   * @param ownShare of those
    * @param pairs that it owns
    * @param searches whether it looks for flows
    */
-  public static Needs of(long ids, long pairs, boolean searches, int level) {
-    ShareMemory memory = ShareMemory.guess(ids, pairs);
+  public static Needs of(long ids, double ownShare, long pairs, boolean searches, int level) {
+    long own = (long) (ownShare * ids);
+    ShareMemory memory =
+        new ShareMemory(ids, Math.min(own, 2 * pairs), Math.min(ids - own, pairs), pairs);
     long bytes = Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
     // The files stay in memory as far as the heap leaves any.
     Needs.DiskNeed disk =

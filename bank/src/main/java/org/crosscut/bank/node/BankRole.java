@@ -297,14 +297,16 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public Needs needs(RoundSpec spec, long accounts) {
     long pairs = Math.min(ledger.ownedRows(), ShareMemory.USUAL_PAIRS_AN_ID * accounts);
     boolean searches = false;
+    double ownShare = 0.5;
     try {
       Snapshot cut = ledger.snapshot(spec.round());
       pairs = cut.pairs();
+      ownShare = BankNeeds.ownShare(cut.accounts(), config.siteNumber());
       searches = cut.newestDay() != Bins.UNDATED && Boolean.TRUE.equals(config.policy().flows());
     } catch (Aborted | Unavailable e) {
       // The round has just ended, or a damaged file is being mended.
     }
-    return BankNeeds.of(accounts, pairs, searches, spec.level());
+    return BankNeeds.of(accounts, ownShare, pairs, searches, spec.level());
   }
 
   @Override

@@ -11,18 +11,24 @@ public final class HubNeeds {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 400_000;
 
-  /** The merged rows, which are mapped and so never kept in memory alone. */
-  private static final long FILE_BYTES_AN_ACCOUNT = 12;
-
   private HubNeeds() {}
 
-  /** For the accounts that the banks know, each counted at every bank that does. */
-  public static Needs of(long known) {
+  /** Before the first clustering. Its disk is the least, since that can refuse a round. */
+  static Needs ofFirst(long known, int banks) {
+    return of(known, HubMemory.usualVertices(known)).with(of(known, known / banks).disk());
+  }
+
+  /**
+   * @param known the accounts that the banks know, each counted at every bank that does
+   * @param vertices about how many differ
+   */
+  public static Needs of(long known, long vertices) {
+    double ghosts = (double) (known - vertices);
     return new Needs(
         Math.toIntExact(Math.ceilDiv(known, ACCOUNTS_A_WORKER)),
         Integer.MAX_VALUE,
-        ranks -> HubMemory.expectedBytes(known, ranks),
+        ranks -> HubMemory.expectedBytes((double) vertices, ghosts, ranks),
         false,
-        (ranks, _) -> FILE_BYTES_AN_ACCOUNT * known / ranks);
+        (ranks, _) -> HubMemory.fileBytes((double) vertices, ghosts) / ranks);
   }
 }

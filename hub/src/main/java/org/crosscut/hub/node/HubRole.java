@@ -109,7 +109,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
 
   @Override
   public Needs needs(RoundSpec spec, long accounts) {
-    return HubNeeds.of(accounts);
+    int banks = spec.banks().size();
+    return rounds
+        .get()
+        .latest()
+        .map(last -> Math.clamp(last.manifest().vertices(), accounts / banks, accounts))
+        .map(vertices -> HubNeeds.of(accounts, vertices))
+        .orElseGet(() -> HubNeeds.ofFirst(accounts, banks));
   }
 
   @Override

@@ -31,6 +31,8 @@ public final class HubMemory {
   /** The textbook method has the rows in arrays, with a second set of weights. */
   private static final double TEXTBOOK_AN_EDGE = 24;
 
+  private static final double FILES_AN_EDGE = 9;
+
   // A sample of a payments graph at the default epsilon.
   private static final double EDGES_A_VERTEX = 4.5;
   private static final double EDGES_A_GHOST = 0.6;
@@ -45,12 +47,20 @@ public final class HubMemory {
 
   private HubMemory() {}
 
-  /** Before any upload, from the accounts that the banks know together. */
-  public static long expectedBytes(long known, int ranks) {
-    double vertices = known / (1 + USUAL_GHOSTS_A_VERTEX);
-    double ghosts = known - vertices;
+  /** Of the accounts that the banks know together. The others are ghosts. */
+  public static long usualVertices(long known) {
+    return (long) (known / (1 + USUAL_GHOSTS_A_VERTEX));
+  }
+
+  /** Before any upload. */
+  public static long expectedBytes(double vertices, double ghosts, int ranks) {
     return bytes(
         vertices, ghosts, edges(vertices, ghosts, RoundSpec.DEFAULT_EPSILON), USUAL_BANKS, ranks);
+  }
+
+  /** The same for all ranks' temporary files. */
+  public static long fileBytes(double vertices, double ghosts) {
+    return (long) (FILES_AN_EDGE * edges(vertices, ghosts, RoundSpec.DEFAULT_EPSILON));
   }
 
   /** From the whole graph's sizes, as the uploads' headers give them. */

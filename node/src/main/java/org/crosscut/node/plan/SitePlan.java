@@ -20,10 +20,10 @@ public record SitePlan(Machines voters, Machines workers) {
   private static final int MOST_WORKERS = 256;
 
   /** A node's own process, with the least heap that it starts with. */
-  private static final long NODE_BYTES = 700_000_000;
+  private static final long NODE_BYTES = 800_000_000;
 
-  /** What an engine's process takes beside its heap. */
-  private static final long ENGINE_BYTES = 200_000_000;
+  /** What an engine's process takes beside its ranks: code, buffers and the young space. */
+  private static final long ENGINE_BYTES = 400_000_000;
 
   /** The default limit of the heap. */
   private static final double HEAP_SHARE = 0.75;
@@ -53,17 +53,18 @@ public record SitePlan(Machines voters, Machines workers) {
   public static SitePlan ofBank(
       Workload load, double share, double paid, int voters, long machineBytes) {
     Workload.Bank bank = load.bank(share, paid);
-    LedgerSize ledger = LedgerSize.of(bank.ids(), bank.rows(), load.days(), load.hasIds());
+    LedgerSize ledger = LedgerSize.of(bank.ids(), bank.rows(), load.days(), load.keptIds());
     long prepared = voters > 1 ? BankNeeds.STANDING_BYTES * bank.pairs() : 0;
+    double ownShare = Math.min(1, share * load.accounts() / bank.ids());
     return of(
-        BankNeeds.of(bank.ids(), bank.pairs(), true, Levels.FOURTH),
+        BankNeeds.of(bank.ids(), ownShare, bank.pairs(), true, Levels.FOURTH),
         new Holding(ledger.cachedBytes(), ledger.diskBytes() + prepared, ledger.mergingBytes()),
         voters,
         machineBytes);
   }
 
   public static SitePlan ofHub(Workload load, int voters, long machineBytes) {
-    return of(HubNeeds.of(load.known()), Holding.NOTHING, voters, machineBytes);
+    return of(HubNeeds.of(load.known(), load.accounts()), Holding.NOTHING, voters, machineBytes);
   }
 
   public boolean fits(long machineBytes) {

@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param rate transfers a second at all banks together, on average
  * @param crossing the share of pairs that join two banks
  * @param distinct the pairs in a window, as a share of its transfers
- * @param hasIds whether transfers have transaction ids
+ * @param keptIds the limit on the transaction ids that a bank keeps, or 0 if rows have none
  */
 public record Workload(
     long accounts,
@@ -17,14 +17,14 @@ public record Workload(
     int banks,
     double crossing,
     double distinct,
-    boolean hasIds) {
+    long keptIds) {
   /** Busy accounts are in many pairs, so pairs reach fewer accounts than by chance. */
-  private static final double REACH = 0.75;
+  private static final double REACH = 0.63;
 
   /**
    * What one bank's ledger holds.
    *
-   * @param ids its accounts, and the others that they deal with
+   * @param ids its accounts, and the others that they pay
    * @param pairs that it owns
    * @param rows with mirrors
    */
@@ -36,6 +36,7 @@ public record Workload(
     require(rate > 0 && rate * days <= 1e9, "the rate must be above 0, and a billion / days at most");
     require(crossing >= 0 && crossing <= 1, "the share of crossing pairs must be from 0 to 1");
     require(distinct > 0 && distinct <= 1, "the share of distinct pairs must be above 0, up to 1");
+    require(keptIds >= 0, "the number of ids cannot be negative");
   }
 
   /** One with this share of the accounts, which is paid that share of the transfers. */
@@ -47,7 +48,7 @@ public record Workload(
     // More of a large bank's customers deal with each other.
     double away = banks == 1 ? 0 : Math.min(1, crossing * (1 - share) * banks / (banks - 1));
     double others = (1 - share) * accounts;
-    double known = -others * Math.expm1(-REACH * pairs * (share + paid) * away / (others + 1));
+    double known = -others * Math.expm1(-REACH * pairs * share * away / (others + 1));
     return new Bank(
         (long) (share * accounts + known),
         (long) (share * pairs),
@@ -56,7 +57,7 @@ public record Workload(
 
   /** The ids of all banks' ledgers, if those are equal. */
   long known() {
-    return banks * bank(1.0 / banks, 1.0 / banks).ids;
+    return Math.max(accounts, banks * bank(1.0 / banks, 1.0 / banks).ids);
   }
 
   static void require(boolean holds, String message) {
