@@ -58,8 +58,9 @@ final class Ballot {
   /**
    * @param closed labels below this get no votes
    * @param regions all labels are below this
+   * @param asked marks the owned vertices that may vote
    */
-  Ballot(Graph graph, int[] label, int closed, int regions, double firmShare) {
+  Ballot(Graph graph, int[] label, int closed, int regions, long[] asked, double firmShare) {
     this.firmShare = (float) firmShare;
     this.graph = graph;
     this.label = label;
@@ -67,8 +68,8 @@ final class Ballot {
     this.regions = regions;
     this.appeal = new float[OFFSET + regions];
     Arrays.fill(appeal, OFFSET + closed, appeal.length, 1);
-    this.free = Marks.between(label, graph.owned(), Regions.FREE, Regions.FREE);
-    this.unsettled = Marks.between(label, graph.owned(), closed, Integer.MAX_VALUE);
+    this.free = Marks.between(label, asked, Regions.FREE, Regions.FREE);
+    this.unsettled = Marks.between(label, asked, closed, Integer.MAX_VALUE);
     this.moving = new long[free.length];
     this.choices = new IntArrayList[Math.ceilDiv(graph.owned(), Graph.PAGE_ROWS)];
     Arrays.setAll(choices, _ -> new IntArrayList(0));
@@ -82,8 +83,9 @@ final class Ballot {
   }
 
   /**
-   * From now on a free vertex with a free neighbour stays so, unless one region has this share of
-   * the votes in play. The regions are taken for whole, so one that joins firmly votes no more.
+   * From now on a free vertex stays so while the free have most of its votes, unless one region has
+   * this share of those in play. The regions are taken for whole, so one that joins firmly votes no
+   * more.
    */
   void demand(float share) {
     quorum = share;
@@ -102,18 +104,9 @@ final class Ballot {
     negligible = vertices;
   }
 
-  /** The owned vertices that have a region and vote no more. */
-  long[] firm() {
-    long[] firm = new long[free.length];
-    Arrays.setAll(firm, word -> ~(unsettled[word] | free[word]));
-    return firm;
-  }
-
-  /** These owned vertices keep their regions without a vote. */
-  void excuse(long[] words) {
-    for (int word = 0; word < words.length; word++) {
-      unsettled[word] &= ~words[word];
-    }
+  /** The owned vertices that are free, or would go on voting. */
+  long[] open() {
+    return Marks.union(unsettled, free);
   }
 
   private Teller idleTeller() {
@@ -301,10 +294,8 @@ final class Ballot {
       }
       int winner = (int) best ^ hash;
       float won = votesFor(winner);
-      boolean tooFew =
-          quorum > 0
-              && won < quorum * (all - votesFor(OFFSET + Regions.OUT))
-              && votesFor(OFFSET + Regions.FREE) > 0;
+      float inPlay = quorum > 0 ? all - votesFor(OFFSET + Regions.OUT) : 0;
+      boolean tooFew = won < quorum * inPlay && votesFor(OFFSET + Regions.FREE) > won;
       choice = tooFew && label[v] == Regions.FREE ? Regions.FREE : winner - OFFSET;
       return won >= firmShare * all ? 1 : 0;
     }

@@ -37,6 +37,9 @@ final class Cover {
   /** By open region, its vertices on all ranks. */
   private long[] size;
 
+  /** The owned vertices that may still vote. All free ones do. */
+  private long[] open;
+
   private boolean sparse;
   private int turn;
 
@@ -53,6 +56,12 @@ final class Cover {
     this.usualSize = usualSize;
     this.seed = seed;
     this.size = new long[closed];
+    this.open = Marks.all(graph.owned());
+  }
+
+  /** From now on, all other owned vertices keep their regions. Merging cannot unsettle them. */
+  void askOnly(long[] marks) {
+    open = marks;
   }
 
   /** The labels in use are those below this. */
@@ -136,7 +145,7 @@ final class Cover {
 
   /** Starts regions at a share of the free vertices. False if there are no free vertices. */
   boolean plant(double share) {
-    long[] free = Marks.between(label, graph.owned(), FREE, FREE);
+    long[] free = Marks.between(label, open, FREE, FREE);
     if (Collectives.sum(graph.team(), Marks.count(free)) == 0) {
       return false;
     }
@@ -166,7 +175,7 @@ final class Cover {
 
   /** The same with other weights on the edges. */
   Ballot ballot(Graph weights, int first) {
-    return new Ballot(weights, label, first, count(), tuning.firmShare());
+    return new Ballot(weights, label, first, count(), open, tuning.firmShare());
   }
 
   void vote(Ballot ballot, Series series) {

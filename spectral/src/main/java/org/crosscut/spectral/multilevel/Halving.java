@@ -70,7 +70,7 @@ final class Halving {
     this.community = community;
     this.count = count;
     this.lasting = new short[votes.owned()];
-    long[] labelled = Marks.between(community, votes.owned(), 0, Integer.MAX_VALUE);
+    long[] labelled = Marks.between(community, Marks.all(votes.owned()), 0, Integer.MAX_VALUE);
     float[] scale = Couplings.scales(votes, labelled, community, true, count);
     Graph.Weigher within = Votes.keepingWithin(community);
     this.heardElsewhere = Marks.none(votes.owned());

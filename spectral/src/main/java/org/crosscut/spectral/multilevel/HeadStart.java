@@ -93,7 +93,10 @@ public final class HeadStart {
 
   private Searched search(Tiles.Cut cut, Rows reader) {
     long salt = Hashing.mix(seed, cut.from());
-    Tile.Found found = copies.lend(copy -> Tile.search(copy, reader, cut, Tuning.DEFAULT, salt));
+    Tuning tuning = Tuning.DEFAULT;
+    Tile.Found found =
+        Muster.search(reader, cut, tuning, salt)
+            .orElseGet(() -> copies.lend(copy -> Tile.search(copy, reader, cut, tuning, salt)));
     return new Searched(cut, found);
   }
 

@@ -80,9 +80,6 @@ final class Regions {
   /** The share of the vertices that no head start has covered. */
   private double uncovered = 1;
 
-  /** The owned vertices that settled after a head start. Merging cannot unsettle them. */
-  private long[] firm;
-
   /**
    * Starts with no regions but the closed ones.
    *
@@ -110,7 +107,6 @@ final class Regions {
     this.k = k;
     this.vertices = vertices;
     this.seed = seed;
-    this.firm = Marks.none(graph.owned());
     double meanDegree = Collectives.sum(graph.team(), freeEntries()) / vertices;
     this.processors =
         freeWithMoreNeighbours(
@@ -135,17 +131,18 @@ final class Regions {
    */
   void growFrom(HeadStart tiles) {
     silenceProcessors();
-    int found = tiles.labelInPlace(money, label, firm, closed);
+    long[] sure = Marks.none(graph.owned());
+    int found = tiles.labelInPlace(money, label, sure, closed);
     if (found > 0) {
       cover.adopt(closed + found);
+      cover.askOnly(Marks.others(sure, graph.owned()));
       // A community that no tile has found must stay free, and not scatter over those found.
       Ballot ballot = cover.ballot(money.derived(TileGraph::weigh), closed);
       ballot.demand(Tile.QUORUM);
       ballot.expectCalm();
       ballot.neglect(CALM_JOINING * vertices);
-      ballot.excuse(firm);
       cover.vote(ballot, new Series(JOINING_SWEEPS, CALM_JOINING * vertices, 0));
-      firm = ballot.firm();
+      cover.askOnly(ballot.open());
       uncovered = Math.max(1, vertices - processorCount - cover.covered()) / (double) vertices;
     }
     if (uncovered > MOST_SHARE_UNSTORED) {
@@ -171,8 +168,10 @@ final class Regions {
       int first = count();
       silenceProcessors();
       cover.plant(seedShare);
-      cover.vote(cover.ballot(first), new Series(STARTING_SWEEPS, 0, wantedRegions()));
-      cover.vote(cover.ballot(first), growth());
+      if (count() > first) {
+        cover.vote(cover.ballot(first), new Series(STARTING_SWEEPS, 0, wantedRegions()));
+        cover.vote(cover.ballot(first), growth());
+      }
       restoreProcessors();
       vote(FILL);
     }
@@ -241,9 +240,10 @@ final class Regions {
   boolean purifyOrSettle(Supplier<long[]> believers, boolean mayGiveUp) {
     int sweeps = tuning.purifyingSweeps();
     if (Effort.isLarge(graph) && uncovered > LEAST_PURIFIED_SHARE) {
-      firm = voteAgain(new Series(PROBING_SWEEPS, 0, wantedRegions() / 2));
+      long[] open = voteAgain(new Series(PROBING_SWEEPS, 0, wantedRegions() / 2));
+      cover.askOnly(open);
       sweeps -= PROBING_SWEEPS;
-      long loose = Collectives.sum(graph.team(), graph.owned() - Marks.count(firm));
+      long loose = Collectives.sum(graph.team(), Marks.count(open));
       if (loose > MOST_LOOSE_SHARE * vertices) {
         boolean isHasty = mayGiveUp && vertices / k >= FEWEST_IN_LARGE_CLUSTER;
         if (!Settling.amongInPlace(graph, label, believers.get(), count(), isHasty, seed)) {
@@ -281,18 +281,17 @@ final class Regions {
     return new Series(tuning.growingSweeps(), calm * vertices * uncovered, wantedRegions());
   }
 
-  /** Marks the owned vertices that need vote no more. */
+  /** Marks the owned vertices that would go on voting. */
   private long[] voteAgain(Series series) {
     silenceProcessors();
     Ballot ballot = vote(series);
     restoreProcessors();
     cover.dropEmpty();
-    return ballot.firm();
+    return ballot.open();
   }
 
   private Ballot vote(Series series) {
     Ballot ballot = cover.ballot(closed);
-    ballot.excuse(firm);
     cover.vote(ballot, series);
     return ballot;
   }
@@ -316,11 +315,11 @@ final class Regions {
         (from, to) -> {
           long sum = 0;
           for (int v = from; v < to; v++) {
-            sum += label[v] == FREE ? money.length(v) : 0;
+            sum += label[v] == FREE ? 0 : money.length(v);
           }
           return sum;
         };
-    return Parallel.sum(graph.owned(), GRAIN, entries);
+    return money.entryCount() - Parallel.sum(graph.owned(), GRAIN, entries);
   }
 
   private int[] freeWithMoreNeighbours(double than) {

@@ -80,7 +80,7 @@ final class Siblings {
 
     for (int pair = closest(); pair >= 0; pair = closest()) {
       int kept = pair / count;
-      absorb(kept, pair % count);
+      absorb(weight, volume, kept, pair % count);
       tree.union(kept, pair % count);
       int[] regions = IntStream.range(kept, count).filter(r -> tree.find(r) == kept).toArray();
       if (!areDistinct(byRegion, regions, whole)) {
@@ -125,7 +125,8 @@ final class Siblings {
     return pair;
   }
 
-  private void absorb(int kept, int gone) {
+  /** Adds one set's row, column and volume to another's. */
+  static void absorb(double[][] weight, double[] volume, int kept, int gone) {
     for (double[] row : weight) {
       row[kept] += row[gone];
       row[gone] = 0;

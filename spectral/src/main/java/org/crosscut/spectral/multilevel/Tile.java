@@ -20,7 +20,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   private static final int FEWEST_IN_CLUSTER = 256;
 
   /** A tile in which fewer are at home would show its communities no better than the whole. */
-  private static final double LEAST_SHARE_AT_HOME = 0.6;
+  static final double LEAST_SHARE_AT_HOME = 0.6;
 
   /** Larger patches are less pure, and smaller ones have too few links to be merged well. */
   private static final int MOST_IN_PATCH = 512;
@@ -54,7 +54,7 @@ record Tile(TileGraph graph, double cluster, double block, Tuning tuning) {
   private static final double CONFIRMED_SHARE = 0.85;
 
   /** Rows that together have less of their votes in the tile may belong to a community outside. */
-  private static final double SURE_SHARE = 0.55;
+  static final double SURE_SHARE = 0.55;
 
   /** {@link Siblings} costs their cube. So many are left only of a graph like a heap of chains. */
   private static final int MOST_REGIONS = 1024;

@@ -32,7 +32,7 @@ final class TileGraph {
   private static final int USUAL_VOTE = 64;
   private static final int GAUGED_PLACES = 16;
 
-  private static final double FEWEST_AT_HOME = 0.25;
+  static final double FEWEST_AT_HOME = 0.25;
 
   private static final int MOST_STRAYS = 12;
 
@@ -311,6 +311,11 @@ final class TileGraph {
 
   /** Joins regions. */
   void renumber(int[] number) {
+    renumber(label, rows, number);
+  }
+
+  /** The same for so many labels. Negative ones stay. */
+  static void renumber(short[] label, int rows, int[] number) {
     short[] newOfOld = new short[OFFSET + number.length];
     for (int old = -OFFSET; old < number.length; old++) {
       newOfOld[OFFSET + old] = (short) (old < 0 ? old : number[old]);

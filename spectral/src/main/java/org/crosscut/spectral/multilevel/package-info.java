@@ -9,11 +9,11 @@
  *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
  *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
  *   <li>The {@code HeadStart} finds the communities that stand together in the order of the rows,
- *       which it cuts into {@code Tiles}. Each {@code Tile} copies its rows to a {@code TileGraph},
- *       grows {@code Patches}, merges them, votes, and joins {@code Siblings}. {@code Regions}
- *       makes a {@code Cover} of the rest by plurality {@code Ballot}, and {@code Merging} joins
- *       those into at most about 3k {@code Aggregates}. Votes purify them, or {@code Settling} if
- *       they are faint.
+ *       which it cuts into {@code Tiles}. Large and clear communities need only {@code Balls} and a
+ *       {@code Muster}. Else a {@code Tile} copies its rows to a {@code TileGraph}, grows {@code
+ *       Patches}, merges them, votes, and joins {@code Siblings}. {@code Regions} makes a {@code
+ *       Cover} of the rest by plurality {@code Ballot}, and {@code Merging} joins those into at
+ *       most about 3k {@code Aggregates}. Votes purify them, or {@code Settling} if they are faint.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}.
  *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, except where

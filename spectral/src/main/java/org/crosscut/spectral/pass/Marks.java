@@ -53,24 +53,23 @@ public final class Marks {
   }
 
   /**
-   * The places below {@code count} whose values are from {@code least} to {@code most}. This takes
-   * a fifth of the time of {@link #where}, if nearly all or nearly none are.
+   * The marked places whose values are from {@code least} to {@code most}. This takes a fifth of
+   * the time of {@link #filter}.
    */
-  public static long[] between(int[] values, int count, int least, int most) {
-    long[] marks = none(count);
+  public static long[] between(int[] values, long[] among, int least, int most) {
+    long[] marks = new long[among.length];
     Parallel.forRange(
-        count,
-        GRAIN,
+        among.length,
+        GRAIN / Long.SIZE,
         (from, to) -> {
-          Hoist.arrays(values, marks);
-          for (int first = from; first < to; first += Long.SIZE) {
-            long word = 0;
-            for (int v = first, end = Math.min(to, first + Long.SIZE); v < end; v++) {
-              if (Integer.compareUnsigned(values[v] - least, most - least) <= 0) {
-                word |= 1L << v;
-              }
+          Hoist.arrays(values, among, marks);
+          for (int word = from; word < to; word++) {
+            long kept = 0;
+            for (long bits = among[word]; bits != 0; bits &= bits - 1) {
+              long value = values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+              kept |= bits & -bits & ~((value - least) | (most - value)) >> 63;
             }
-            marks[first >>> 6] = word;
+            marks[word] = kept;
           }
         });
     return marks;

@@ -54,6 +54,12 @@ public record Sample(long[] rows, double[] size, double[] scale, double[] shareH
     return of(graph, label, size, share);
   }
 
+  /** The fewest rows that any label gets in such a sample, of each. */
+  public static Sample small(Graph graph, int[] label, int count) {
+    double[] size = Vertices.sizes(graph, label, count);
+    return of(graph, label, size, Arrays.stream(size).map(rows -> FEWEST_A_LABEL / rows).toArray());
+  }
+
   private static Sample of(Graph graph, int[] label, double[] size, double[] share) {
     int count = size.length;
     long[] rows = Marks.none(graph.owned());

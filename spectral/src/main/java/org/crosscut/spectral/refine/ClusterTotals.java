@@ -46,7 +46,15 @@ public final class ClusterTotals {
 
   /** The same from a {@link Sample} of the rows. The accounts are exact. */
   public static ClusterTotals estimate(Graph graph, int[] label, int k) {
-    Sample sample = Sample.of(graph, label, k);
+    return estimate(graph, label, k, Sample.of(graph, label, k));
+  }
+
+  /** The same from far fewer. */
+  static ClusterTotals guess(Graph graph, int[] label, int k) {
+    return estimate(graph, label, k, Sample.small(graph, label, k));
+  }
+
+  private static ClusterTotals estimate(Graph graph, int[] label, int k, Sample sample) {
     double[] own = ofRows(graph, sample.rows(), label, k);
     double[] scaled = new double[FIELDS * k];
     Arrays.setAll(scaled, i -> own[i] * sample.scale()[i / FIELDS]);

@@ -47,6 +47,9 @@ public final class Refinement {
 
   private static final int BUSIEST = 1 << 10;
 
+  /** In a calm graph of more rows, the sample's few moves are not worth their preparation. */
+  private static final double FEWEST_LEFT_ALONE = 8 * SCREENED_ROWS;
+
   private final RowSource source;
   private final int[] label;
   private final long[] open;
@@ -84,14 +87,17 @@ public final class Refinement {
    */
   public static void refineInPlace(
       Graph graph, int[] label, int k, int sweeps, double calmShare, long seed) {
-    long[] open = Marks.between(label, graph.owned(), 0, k - 1);
-    ClusterTotals totals = ClusterTotals.estimate(graph, label, k);
-    Refinement refinement =
-        new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0);
     long[] busy = busy(graph);
     long[] sample = Marks.sample(Marks.all(graph.owned()), graph, SCREENED_ROWS, seed);
     // A processor with few customers matters little to the others.
     long[] seen = Marks.union(sample, graph.longerThan(BUSIEST));
+    if (calmShare > 0 && graph.partition().total() > FEWEST_LEFT_ALONE) {
+      Refinement trial = of(graph, label, sample, ClusterTotals.guess(graph, label, k));
+      if (trial.screen(sample, trial.processors(Marks.common(busy, seen)), calmShare)) return;
+    }
+    Refinement refinement =
+        of(graph, label, Marks.all(graph.owned()), ClusterTotals.estimate(graph, label, k));
+    long[] open = refinement.open;
     int[] processors = refinement.processors(Marks.common(busy, seen));
     boolean isCalm = refinement.screen(sample, processors, calmShare);
     if (!isCalm) {
@@ -102,6 +108,11 @@ public final class Refinement {
       Marks.clear(open, v);
     }
     refinement.sweep(processors, isCalm ? 1 : sweeps, seed);
+  }
+
+  private static Refinement of(Graph graph, int[] label, long[] among, ClusterTotals totals) {
+    long[] open = Marks.between(label, among, 0, totals.k() - 1);
+    return new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0);
   }
 
   /** Whether a vertex with so much of its weight inside its cluster is sure to stay. */
