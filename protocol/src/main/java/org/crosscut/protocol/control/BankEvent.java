@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Spending", value = BankEvent.Spending.class),
   @JsonSubTypes.Type(name = "Served", value = BankEvent.Served.class),
   @JsonSubTypes.Type(name = "Closed", value = BankEvent.Closed.class),
+  @JsonSubTypes.Type(name = "GroupsSettled", value = BankEvent.GroupsSettled.class),
   @JsonSubTypes.Type(name = "Fenced", value = BankEvent.Fenced.class),
   @JsonSubTypes.Type(name = "Moved", value = BankEvent.Moved.class),
   @JsonSubTypes.Type(name = "Withdrawn", value = BankEvent.Withdrawn.class),
@@ -83,6 +84,9 @@ public sealed interface BankEvent {
    * published}.
    */
   record Closed(long round, AttemptId published) implements BankEvent {}
+
+  /** A clustering's groups are ready, or have failed. From level 4 on. */
+  record GroupsSettled(long round, Grouped groups) implements BankEvent {}
 
   /** Raises the bank's {@link Fence}. */
   record Fenced(Fence fence) implements BankEvent {}

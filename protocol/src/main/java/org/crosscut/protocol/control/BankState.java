@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
  * any              → the same  Fenced, unless its epoch is older
- * any              → the same  Moved, Withdrawn, Sworn, Pledged, Introduced, Provisional
+ * any              → the same  Moved, Withdrawn, Sworn, Pledged, Introduced, Provisional, GroupsSettled
  * any              → the same  Seated, unless by an earlier clerk
  * closed           → the same  LaidOut, with the next number
  * </pre>
@@ -262,6 +262,7 @@ public record BankState(
               layout);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings, publishedBy);
+      case BankEvent.GroupsSettled e -> holding(Clustering.settling(clusterings, e.round(), e.groups()));
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
       case BankEvent.Withdrawn(String name) -> with(register.withdrawing(name));
       case BankEvent.Sworn e -> with(register.keptBy(e.clerk()));
@@ -343,6 +344,11 @@ public record BankState(
       }
     }
     return this;
+  }
+
+  private BankState holding(List<Clustering> kept) {
+    if (kept.equals(clusterings)) return this;
+    return new BankState(version, attempt, tenure, open, prepared, kept, loss, reserved, fence, publishedBy, register, doubted, keys, layout);
   }
 
   private BankState closed(List<Clustering> kept, Attempts by) {

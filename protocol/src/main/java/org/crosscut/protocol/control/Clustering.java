@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
@@ -73,11 +75,30 @@ public record Clustering(Manifest manifest, Stored files) {
     return manifest.finishedAt() != null;
   }
 
+  /** Its groups, if they are in that state. */
+  public Optional<Grouped> groups(Grouped.State state) {
+    return Optional.ofNullable(files.groups()).filter(groups -> groups.state() == state);
+  }
+
+  /** The list, in which that round's groups are settled unless they have been. */
+  static List<Clustering> settling(List<Clustering> kept, long round, Grouped settled) {
+    return kept.stream()
+        .map(each -> each.manifest.id() == round ? each.settling(_ -> settled) : each)
+        .toList();
+  }
+
+  private Clustering settling(Function<Grouped, Grouped> end) {
+    return groups(Grouped.State.PENDING)
+        .map(pending -> new Clustering(manifest, files.withGroups(end.apply(pending))))
+        .orElse(this);
+  }
+
   /** The list with this one last, in place of any with its id, cut to the newest {@code kept}. */
   List<Clustering> appendedTo(List<Clustering> earlier, int kept) {
     List<Clustering> all =
         Stream.concat(
-                earlier.stream().filter(other -> other.manifest.id() != manifest.id()),
+                earlier.stream().filter(other -> other.manifest.id() != manifest.id())
+  .map(other -> other.settling(late -> late.failed("a newer clustering came first"))),
                 Stream.of(this))
             .toList();
     return List.copyOf(all.subList(Math.max(0, all.size() - kept), all.size()));

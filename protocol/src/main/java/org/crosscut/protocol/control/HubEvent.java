@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Keyed", value = HubEvent.Keyed.class),
   @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
   @JsonSubTypes.Type(name = "Refused", value = HubEvent.Refused.class),
+  @JsonSubTypes.Type(name = "GroupsSettled", value = HubEvent.GroupsSettled.class),
   @JsonSubTypes.Type(name = "CaughtUp", value = HubEvent.CaughtUp.class)
 })
 public sealed interface HubEvent {
@@ -142,6 +143,9 @@ public sealed interface HubEvent {
 
   /** Appends times and bytes, once the banks serve the clustering. */
   record Finished(Manifest manifest) implements HubEvent {}
+
+  /** A clustering's groups are ready, or have failed. From level 4 on. */
+  record GroupsSettled(long round, Grouped groups) implements HubEvent {}
 
   /**
    * Ends a round without a clustering.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * offered   → committed  Confirmed
  * open      → none       Refused
  * committed → none       Finished
- * any       → the same   Spending, Heard, Mustered, Bequeathed, GivenUp
+ * any       → the same   Spending, Heard, Mustered, Bequeathed, GivenUp, GroupsSettled
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * any       → none       NewEpoch, for a later epoch
  * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
@@ -255,6 +255,10 @@ public record HubState(
       case HubEvent.Bequeathed e ->
           e.changes() == changes() ? in(office.bequeathing(e.heir())) : this;
       case HubEvent.GivenUp e -> in(office.givingUp(e.banks()));
+      case HubEvent.GroupsSettled e -> {
+        List<Clustering> kept = Clustering.settling(clusterings, e.round(), e.groups());
+        yield kept.equals(clusterings) ? this : holding(kept, publishedBy);
+      }
       case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
       case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
       default -> round == null ? betweenRounds(event) : during(round, event);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param audit present only on a cluster that is audited
  * @param flows at a bank that has ever searched for flows, its part of those that are listed or
  *     remembered
+ * @param groups absent below level 4, and at a hub that has only copied the clustering
  */
 public record Stored(
     @Nullable String outcome,
@@ -23,7 +24,8 @@ public record Stored(
     List<String> labelParts,
     List<String> blocks,
     @Nullable String audit,
-    @Nullable String flows) {
+    @Nullable String flows,
+    @Nullable Grouped groups) {
   /** Earlier releases' logs lack the lists. */
   public Stored {
     labelParts = List.copyOf(Objects.requireNonNullElse(labelParts, List.of()));
@@ -35,7 +37,7 @@ public record Stored(
       @Nullable String labels,
       List<String> labelParts,
       @Nullable String audit) {
-    this(outcome, labels, labelParts, List.of(), audit, null);
+    this(outcome, labels, labelParts, List.of(), audit, null, null);
   }
 
   public Stored(@Nullable String outcome, @Nullable String labels, @Nullable String audit) {
@@ -43,19 +45,24 @@ public record Stored(
   }
 
   Stored withOutcome(String name) {
-    return new Stored(name, labels, labelParts, blocks, audit, flows);
+    return new Stored(name, labels, labelParts, blocks, audit, flows, groups);
   }
 
   public Stored withBlocks(List<String> names) {
-    return new Stored(outcome, labels, labelParts, names, audit, flows);
+    return new Stored(outcome, labels, labelParts, names, audit, flows, groups);
   }
 
   public Stored withFlows(@Nullable String name) {
-    return new Stored(outcome, labels, labelParts, blocks, audit, name);
+    return new Stored(outcome, labels, labelParts, blocks, audit, name, groups);
+  }
+
+  public Stored withGroups(@Nullable Grouped next) {
+    return new Stored(outcome, labels, labelParts, blocks, audit, flows, next);
   }
 
   public Stream<String> names() {
-    return Stream.of(Stream.of(outcome, labels, audit, flows), labelParts.stream(), blocks.stream())
+    Stream<String> ofGroups = Stream.ofNullable(groups).flatMap(some -> some.files().stream());
+    return Stream.of(Stream.of(outcome, labels, audit, flows), labelParts.stream(), blocks.stream(), ofGroups)
         .flatMap(names -> names.flatMap(Stream::ofNullable));
   }
 }

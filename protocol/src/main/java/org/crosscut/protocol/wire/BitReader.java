@@ -22,7 +22,7 @@ public final class BitReader {
   }
 
   /** A number of the width that the limit needs. */
-  int getBelow(int limit) {
+  public int getBelow(int limit) {
     return (int) below(get(BitWriter.widthBelow(limit)), limit);
   }
 

@@ -16,7 +16,7 @@ public final class BitWriter {
   }
 
   /** The bits that numbers below the limit take. */
-  static int widthBelow(int limit) {
+  public static int widthBelow(int limit) {
     return Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, limit - 1));
   }
 
