@@ -38,9 +38,8 @@ final class LabelBlock {
     }
   }
 
-  /** The block as a {@link Bucket} reads it. */
-  static byte[] plain(byte[] block, int[] ids) {
-    ByteReader in = new ByteReader(block);
+  /** Reads a block up to its members. */
+  static int[] clusters(ByteReader in, int[] ids) {
     int[] cluster = new int[in.readVarInt()];
     int width = in.readByte();
     long pending = 0;
@@ -52,6 +51,13 @@ final class LabelBlock {
       }
       cluster[i] = ids[(int) label];
     }
+    return cluster;
+  }
+
+  /** The block as a {@link Bucket} reads it. */
+  static byte[] plain(byte[] block, int[] ids) {
+    ByteReader in = new ByteReader(block);
+    int[] cluster = clusters(in, ids);
     int[] candidate = new int[cluster.length];
     Arrays.fill(candidate, LabelTable.NO_CANDIDATE);
     while (in.remaining() > 0) candidate[in.readVarInt()] = in.readVarInt();

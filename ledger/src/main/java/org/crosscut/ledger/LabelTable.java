@@ -291,6 +291,30 @@ public final class LabelTable {
     return Optional.empty();
   }
 
+  /** Each of the table's parts has the same number of them. */
+  public int buckets() {
+    return buckets;
+  }
+
+  /** The one that has the account, if any does. */
+  public int bucketOf(String account) {
+    return bucketOf(account.getBytes(UTF_8));
+  }
+
+  /** In the table's order. */
+  public List<Label> labelsIn(int bucket) {
+    List<Label> labels = new ArrayList<>();
+    for (Bucket each = bucket(bucket); each.next(); ) labels.add(each.label());
+    return labels;
+  }
+
+  /** Just their clusters, which is much quicker. From level 4 on. */
+  public int[] clustersIn(int bucket) {
+    int aPart = buckets / (parts.size() / 2);
+    byte[] labels = parts.get(2 * (bucket / aPart) + 1).block(bucket % aPart);
+    return LabelBlock.clusters(new ByteReader(labels), ids);
+  }
+
   private int bucketOf(byte[] name) {
     return Names.rangeOf(hash(name, 0, name.length), buckets);
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.crosscut.bank.node.BankNode;
 import org.crosscut.base.Errors;
+import org.crosscut.hub.groups.Workshop;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.node.inprocess.Rehearsal;
 import org.crosscut.protocol.RoundSpec;
@@ -30,7 +31,8 @@ public final class EngineMain {
       Ranks.serve(
           new Program(
               arguments.length == 0 ? null : arguments[0],
-              arguments.length < 2 ? null : Path.of(arguments[1])));
+              arguments.length < 2 ? null : Path.of(arguments[1]),
+              new Workshop()));
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);
@@ -47,17 +49,18 @@ public final class EngineMain {
     }
   }
 
-  private record Program(@Nullable String bank, @Nullable Path standing) implements Ranks.Program {
+  private record Program(@Nullable String bank, @Nullable Path standing, Workshop groups)
+      implements Ranks.Program {
     @Override
     public Computation begin(RoundSpec spec) {
       return bank == null
-          ? HubNode.computation(spec)
+          ? HubNode.computation(spec, groups)
           : BankNode.computation(spec, spec.banks().indexOf(bank), standing);
     }
 
     @Override
     public byte[] prepare(byte[] order, Rank.Voters voters) {
-      return BankNode.prepare(order, voters);
+      return bank == null ? groups.run(order, voters) : BankNode.prepare(order, voters);
     }
 
     @Override

@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.crosscut.bank.groups.GroupTable;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.control.Grouped;
+import org.crosscut.protocol.groups.ListedGroup;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -30,6 +33,7 @@ final class AccountRoutes {
       boolean stale,
       @Nullable Integer candidate,
       @Nullable String ring,
+      @Nullable String group,
       @Nullable List<String> flows,
       @Nullable Boolean watched,
       @Nullable Note watch,
@@ -124,10 +128,22 @@ final class AccountRoutes {
             picked.stale(),
             rank.orElse(null),
             ring,
+            groupOf(label, picked),
             flows.idsWith(label.account(), picked.clustering()),
             watch != null ? true : null,
             watch,
             notes.ifAny()));
+  }
+
+  private @Nullable String groupOf(LabelTable.Label label, ServedClusterings.Picked picked) {
+    String name = LabelTables.nameIn(picked.clustering());
+    return picked
+        .clustering()
+        .groups(Grouped.State.READY)
+        .flatMap(ready ->
+            tables.read(name, table -> new GroupTable(table, ready, files).find(label.account())))
+        .map(member -> ListedGroup.id(picked.id(), member.group()))
+        .orElse(null);
   }
 
   private void pseudonyms(Context request) {

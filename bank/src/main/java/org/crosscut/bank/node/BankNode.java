@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.crosscut.bank.groups.Collector;
+import org.crosscut.bank.groups.Filing;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.standing.Standing;
@@ -96,6 +98,7 @@ public final class BankNode {
       LossRoutes.add(api, voter, role);
       new MotionRoutes(voter, role).add(api);
       role.serveTraces(api, voter);
+      Collector.start(voter, role::entry);
       api.start();
     }
     return node;
@@ -151,6 +154,7 @@ public final class BankNode {
 
   /** The engine's work between rounds. */
   public static byte[] prepare(byte[] order, Rank.Voters own) {
+    if (Filing.takes(order)) return Filing.run(order);
     return Json.write(Json.read(order, Chore.class).run(own));
   }
 

@@ -45,6 +45,7 @@ import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
+import org.crosscut.protocol.control.Grouped;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.protocol.control.Witness;
 import org.crosscut.protocol.members.Membership;
@@ -429,7 +430,12 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         result.flows() != null
             ? result.flows()
             : pastFlows(voter).map(past -> voter.files().put(past.file().encode())).orElse(null);
+    Grouped groups =
+        spec.level() < Levels.FOURTH
+            ? null
+            : Grouped.pending(Instant.now(), null, result.rowMaps());
     return new Participant.Result(
-        cut(voter, spec), voter.store(null, result.labelIndex(), parts, audit).withFlows(flows));
+        cut(voter, spec),
+        voter.store(null, result.labelIndex(), parts, audit).withFlows(flows).withGroups(groups));
   }
 }

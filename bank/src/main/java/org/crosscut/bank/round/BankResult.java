@@ -11,29 +11,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labelIndex the file that makes a {@code LabelTable} of the parts
  * @param labelParts the names of the parts' files, which the voters already have
- * @param blocks empty; release 0.6 kept files of blocks for its next round
+ * @param rowMaps from level 4 on, likewise for each part its rows, in the table's order. Release
+ *     0.6 had files of blocks here.
  * @param auditParts likewise those of the {@code AuditPseudonyms}, if the round is audited
  * @param flows likewise that of the {@code FlowFile}, if the bank has searched for flows
  */
 public record BankResult(
     byte[] labelIndex,
     List<String> labelParts,
-    List<String> blocks,
+    List<String> rowMaps,
     List<String> auditParts,
     @Nullable String flows) {
   public BankResult(
-      byte[] labelIndex, List<String> labelParts, List<String> blocks, List<String> auditParts) {
-    this(labelIndex, labelParts, blocks, auditParts, null);
+      byte[] labelIndex, List<String> labelParts, List<String> rowMaps, List<String> auditParts) {
+    this(labelIndex, labelParts, rowMaps, auditParts, null);
   }
 
   BankResult withFlows(@Nullable String file) {
-    return new BankResult(labelIndex, labelParts, blocks, auditParts, file);
+    return new BankResult(labelIndex, labelParts, rowMaps, auditParts, file);
   }
 
   /** For the way from rank 0 to the leader. */
   public byte[] encode() {
     ByteWriter out = new ByteWriter().writeBytes(labelIndex);
-    for (List<String> files : List.of(labelParts, blocks, auditParts)) {
+    for (List<String> files : List.of(labelParts, rowMaps, auditParts)) {
       out.writeVarInt(files.size());
       files.forEach(out::writeString);
     }

@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.hub.groups.GroupService;
+import org.crosscut.hub.groups.Workshop;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
 import org.crosscut.hub.timeline.Timelines;
@@ -52,16 +54,19 @@ public final class HubNode {
       HubRoutes.add(api, servedClusterings, desk, new Timelines(voter));
       Promotion.add(api, voter);
       RoundWatch.start(voter, api);
+      GroupService.startAt(voter);
       api.start();
       if (config.policy().schedule() != null) {
         Scheduler.start(voter, desk, config.policy().schedule());
       }
+    } else {
+      GroupService.startAtWorker(node);
     }
     return node;
   }
 
   /** The program of every rank. */
-  public static Computation computation(RoundSpec spec) {
+  public static Computation computation(RoundSpec spec, Workshop workshop) {
     HubRound round = new HubRound(spec);
     return rank -> {
       ByteReader brief = new ByteReader(rank.brief());
@@ -70,10 +75,13 @@ public final class HubNode {
       List<String> banksThen = List.of(Json.read(brief.readBytes(), String[].class));
       Outcome previous =
           outcome.length == 0 ? null : Outcome.decode(outcome).among(banksThen, spec.banks());
-      return round
-          .run(rank.team(), rank.courier(), previous, requestedAt, rank.progress())
-          .map(HubResult::encode)
-          .orElse(new byte[0]);
+      try (Workshop.Handover handover = workshop.new Handover(rank)) {
+        return round
+            .leaving(handover)
+            .run(rank.team(), rank.courier(), previous, requestedAt, rank.progress())
+            .map(HubResult::encode)
+            .orElse(new byte[0]);
+      }
     };
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.net.store.FileStore;
@@ -16,6 +17,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Decider;
+import org.crosscut.protocol.control.Grouped;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubLeader;
 import org.crosscut.protocol.control.HubState;
@@ -156,6 +158,10 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
       Voter<HubState, HubEvent, Coordinator.Result> voter, RoundSpec spec, List<byte[]> results) {
     HubResult result = HubResult.decode(results.getFirst());
     HubResult.Figures figures = result.figures();
+    Grouped groups =
+        spec.level() < Levels.FOURTH
+            ? null
+            : Grouped.pending(Instant.now(), figures.sample(), List.of());
     return new Coordinator.Result(
         figures.vertices(),
         figures.cutPositions(),
@@ -163,6 +169,6 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         figures.solver(),
         figures.stageSeconds(),
         result.outcome().length,
-        voter.store(result.outcome(), null, List.of(), result.auditGraph()));
+        voter.store(result.outcome(), null, List.of(), result.auditGraph()).withGroups(groups));
   }
 }

@@ -20,13 +20,15 @@ public record HubResult(Figures figures, byte[] outcome, byte @Nullable [] audit
    *
    * @param cutPositions by bank: the position stamped on every part of its upload
    * @param errors by bank: the sparsifier's errors, by name
+   * @param sample names what the ranks have left for groups; absent from release 0.6
    */
   public record Figures(
       long vertices,
       List<Long> cutPositions,
       Map<String, Map<String, Double>> errors,
       Manifest.@Nullable Solver solver,
-      Map<String, Double> stageSeconds) {}
+      Map<String, Double> stageSeconds,
+      @Nullable String sample) {}
 
   /** As it goes from rank 0 to the leader: the figures as JSON, the outcome, and any audit. */
   public byte[] encode() {

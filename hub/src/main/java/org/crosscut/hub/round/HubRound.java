@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -14,6 +15,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.hub.analysis.Shortlist;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.hub.flows.FlowHub;
+import org.crosscut.hub.groups.Sample;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
@@ -42,9 +44,17 @@ public final class HubRound {
   private final LastingTeam team = new LastingTeam();
   private final Solving solving;
 
+  private Consumer<Sample> afterwards = _ -> {};
+
   public HubRound(RoundSpec spec) {
     this.spec = spec;
     this.solving = new Solving(spec, team);
+  }
+
+  /** Says who gets the labelled rows of the next attempt, to make groups of. */
+  public synchronized HubRound leaving(Consumer<Sample> heir) {
+    afterwards = heir;
+    return this;
   }
 
   /**
@@ -96,6 +106,7 @@ public final class HubRound {
     History.Names names = history.name(refined, k, limit, previous);
     post.sendIds(courier, names.ids());
     double[] cuts = FinalCuts.after(graph, totals, solution.label(), refined);
+    afterwards.accept(new Sample(graph, refined, names.ids(), k, merged.tiling().banks()));
     Lineage lineage = names.lineage();
     if (team.rank() > 0) {
       return Optional.empty();
@@ -158,7 +169,8 @@ public final class HubRound {
                 solution.sketched(),
                 solution.warning(spec.k()).orElse(null));
     return new HubResult(
-        new HubResult.Figures(accounts, cuts, errors, solver, clock.stop()),
+        new HubResult.Figures(
+            accounts, cuts, errors, solver, clock.stop(), Sample.nameOf(spec.round(), team)),
         encoded,
         spec.audit() ? AuditGraph.encode(spec, uploads, courier) : null);
   }

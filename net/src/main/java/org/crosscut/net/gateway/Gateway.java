@@ -54,6 +54,7 @@ public final class Gateway implements AutoCloseable {
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
   private volatile SignalListener postListener = (_, _) -> {};
+  private volatile SignalListener hubPostListener = (_, _) -> {};
 
   private volatile BiConsumer<Integer, Card> cardListener = (_, _) -> {};
   private volatile IntConsumer retiredListener = _ -> {};
@@ -284,8 +285,13 @@ public final class Gateway implements AutoCloseable {
     peer(site).post(body);
   }
 
+  /** Sets who hears the posts of banks. */
   public void onPost(SignalListener listener) {
     postListener = listener;
+  }
+
+  public void onPostOfHub(SignalListener listener) {
+    hubPostListener = listener;
   }
 
   /** Sets who hears the number of a site that calls although it is no longer seated. */
@@ -396,7 +402,8 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void post(int site, byte[] body) {
-      dispatcher.execute(() -> postListener.onSignal(site, body));
+      dispatcher.execute(
+          () -> (HubSite.isHub(site) ? hubPostListener : postListener).onSignal(site, body));
     }
 
     @Override

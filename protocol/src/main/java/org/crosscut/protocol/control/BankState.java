@@ -262,7 +262,8 @@ public record BankState(
               layout);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings, publishedBy);
-      case BankEvent.GroupsSettled e -> holding(Clustering.settling(clusterings, e.round(), e.groups()));
+      case BankEvent.GroupsSettled e ->
+          holding(Clustering.settling(clusterings, e.round(), e.groups()));
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
       case BankEvent.Withdrawn(String name) -> with(register.withdrawing(name));
       case BankEvent.Sworn e -> with(register.keptBy(e.clerk()));
@@ -348,7 +349,21 @@ public record BankState(
 
   private BankState holding(List<Clustering> kept) {
     if (kept.equals(clusterings)) return this;
-    return new BankState(version, attempt, tenure, open, prepared, kept, loss, reserved, fence, publishedBy, register, doubted, keys, layout);
+    return new BankState(
+        version,
+        attempt,
+        tenure,
+        open,
+        prepared,
+        kept,
+        loss,
+        reserved,
+        fence,
+        publishedBy,
+        register,
+        doubted,
+        keys,
+        layout);
   }
 
   private BankState closed(List<Clustering> kept, Attempts by) {

@@ -97,8 +97,10 @@ public record Clustering(Manifest manifest, Stored files) {
   List<Clustering> appendedTo(List<Clustering> earlier, int kept) {
     List<Clustering> all =
         Stream.concat(
-                earlier.stream().filter(other -> other.manifest.id() != manifest.id())
-  .map(other -> other.settling(late -> late.failed("a newer clustering came first"))),
+                earlier.stream()
+                    .filter(other -> other.manifest.id() != manifest.id())
+                    .map(other ->
+                        other.settling(late -> late.failed("a newer clustering came first"))),
                 Stream.of(this))
             .toList();
     return List.copyOf(all.subList(Math.max(0, all.size() - kept), all.size()));

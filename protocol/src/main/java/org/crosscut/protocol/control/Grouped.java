@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param since by this site's clock, when its part of the round ended
  * @param sample at the hub, names the kept sample that is this clustering's
- * @param files while pending, a bank's maps of its pseudonyms. Once ready, the {@code GroupList},
- *     and at a bank then a file for each part of its label table.
+ * @param files while pending, a bank's maps of its pseudonyms. Once ready, the {@code Preface}, and
+ *     at a bank then a file for each part of its label table.
  * @param figures present once ready
  * @param reason present once failed
  */

@@ -61,8 +61,12 @@ public record Stored(
   }
 
   public Stream<String> names() {
-    Stream<String> ofGroups = Stream.ofNullable(groups).flatMap(some -> some.files().stream());
-    return Stream.of(Stream.of(outcome, labels, audit, flows), labelParts.stream(), blocks.stream(), ofGroups)
+    Stream<String> ofGroups = groups == null ? Stream.empty() : groups.files().stream();
+    return Stream.of(
+            Stream.of(outcome, labels, audit, flows),
+            labelParts.stream(),
+            blocks.stream(),
+            ofGroups)
         .flatMap(names -> names.flatMap(Stream::ofNullable));
   }
 }

@@ -2,7 +2,9 @@ package org.crosscut.protocol.groups;
 
 /** All that a bank is told of a group that is not listed, in one byte: its size and share kept. */
 public final class Glimpse {
-  private static final int[] SIZES = {3, 4, 5, 6, 8, 11, 16, 23, 32, 45, 64, 90, 128, 200, 320, 512};
+  private static final int[] SIZES = {
+    3, 4, 5, 6, 8, 11, 16, 23, 32, 45, 64, 90, 128, 200, 320, 512
+  };
   private static final int KEPT_STEPS = 15;
 
   private Glimpse() {}

@@ -75,7 +75,15 @@ public final class GroupList extends java.util.AbstractList<ListedGroup> {
     double score = (double) in.getShort() / SCORE_STEPS;
     int clusters = in.get() & 0xff;
     return new ListedGroup(
-        number, cluster, clusters, accounts, in.get() & 0xff, in.get(), in.get(), Shape.values()[in.get()], score);
+        number,
+        cluster,
+        clusters,
+        accounts,
+        in.get() & 0xff,
+        in.get(),
+        in.get(),
+        Shape.values()[in.get()],
+        score);
   }
 
   /** The index of the group with this number, or -1 if it is not listed. */

@@ -27,14 +27,23 @@ public record ListedGroup(
   public static final Comparator<ListedGroup> BEST_FIRST =
       Comparator.comparingDouble(ListedGroup::score).reversed().thenComparing(ListedGroup::number);
 
+  /**
+   * Any group's, listed or not. It is the same at every site, and means nothing in another round.
+   */
+  public static String id(long clustering, int number) {
+    return "G" + clustering + "-" + number;
+  }
+
   public ListedGroup numbered(int other) {
-    return new ListedGroup(other, cluster, clusters, accounts, banks, keptPercent, passedPercent, shape, score);
+    return new ListedGroup(
+        other, cluster, clusters, accounts, banks, keptPercent, passedPercent, shape, score);
   }
 
   /** Why it is listed. */
   public String reason() {
     String text =
-        "%d accounts at %d banks %s. %d%% of their money stays in the group".formatted(accounts, banks, shape.words, keptPercent);
+        "%d accounts at %d banks %s. %d%% of their money stays in the group"
+            .formatted(accounts, banks, shape.words, keptPercent);
     if (passedPercent >= 10) text += ", and %d%% of that is passed on".formatted(passedPercent);
     return text + (clusters > 1 ? ". They are from %d clusters.".formatted(clusters) : ".");
   }

@@ -73,7 +73,9 @@ public record LotPage(int[] firsts, int[] ends, int[] group, byte[] glimpse) {
       for (; row < ends[section]; row++) {
         int code = in.getBelow(HERE + firsts[section + 1] - firsts[section]);
         int number =
-            code >= HERE ? firsts[section] + code - HERE : code == ELSEWHERE ? in.getBelow(glimpse.length) : NONE;
+            code >= HERE
+                ? firsts[section] + code - HERE
+                : code == ELSEWHERE ? in.getBelow(glimpse.length) : NONE;
         group[row] = number;
         if (number == NONE || told.get(number)) continue;
         glimpse[number] = (byte) in.get(Byte.SIZE);

@@ -5,7 +5,8 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
 /**
- * What every bank gets first. Groups are numbered from 0: those that span lots, and then lot by lot.
+ * What every bank gets first. Groups are numbered from 0: those that span lots, and then lot by
+ * lot.
  *
  * <pre>
  * Preface = Envelope("groups.preface", 1, k:varint firsts:ints list:bytes)

@@ -43,8 +43,12 @@ public sealed interface Slip {
     var _ =
         switch (this) {
           case Want want -> write(out.writeByte(0), want);
-          case Piece piece -> write(out.writeByte(1), piece.asked).writeVarInt(piece.length).writeBytes(piece.bytes);
-          case Failure failure -> out.writeByte(2).writeVarLong(round()).writeString(failure.reason);
+          case Piece piece ->
+              write(out.writeByte(1), piece.asked)
+                  .writeVarInt(piece.length)
+                  .writeBytes(piece.bytes);
+          case Failure failure ->
+              out.writeByte(2).writeVarLong(round()).writeString(failure.reason);
         };
     return Envelope.seal(FORMAT, 1, out.toArray());
   }

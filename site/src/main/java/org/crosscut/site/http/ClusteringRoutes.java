@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.control.Grouped;
 import org.jspecify.annotations.Nullable;
 
 /** What every site serves about a clustering. None of it names an account. */
@@ -32,6 +33,21 @@ public final class ClusteringRoutes {
     }
   }
 
+  /** The manifest, and what has come since it was published. */
+  private record Described(@JsonUnwrapped Manifest manifest, @Nullable Groups groups) {
+    record Groups(
+        Grouped.State state,
+        @JsonUnwrapped Grouped.@Nullable Figures figures,
+        @Nullable String reason) {}
+
+    static Described of(ServedClusterings.Picked picked) {
+      Grouped own = picked.clustering().files().groups();
+      return new Described(
+          picked.manifest(),
+          own == null ? null : new Groups(own.state(), own.figures(), own.reason()));
+    }
+  }
+
   private ClusteringRoutes() {}
 
   public static void add(Api api, ServedClusterings servedClusterings, Dismissals dismissals) {
@@ -48,7 +64,7 @@ public final class ClusteringRoutes {
     api.get(
         ServedClusterings.PATH,
         Api.ANALYSIS_OR_ADMIN,
-        r -> Api.json(r, servedClusterings.pick(r).manifest()));
+        r -> Api.json(r, Described.of(servedClusterings.pick(r))));
     api.get(
         ServedClusterings.PATH + "/summary",
         Api.ANALYSIS,

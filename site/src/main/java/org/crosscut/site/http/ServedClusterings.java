@@ -7,8 +7,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.control.Grouped;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.groups.GroupList;
+import org.crosscut.protocol.groups.Preface;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.protocol.outcome.FlowTable;
@@ -45,6 +48,7 @@ public final class ServedClusterings {
   private final Voter<?, ?, ?> voter;
   private final Opened<String, Outcome> outcomes;
 
+  private final Opened<String, GroupList> groupLists;
   private final Function<Clustering, FlowTable> ownFlows;
 
   public ServedClusterings(Voter<?, ?, ?> voter) {
@@ -56,6 +60,7 @@ public final class ServedClusterings {
     this.ownFlows = ownFlows;
     this.voter = voter;
     this.outcomes = new Opened<>(name -> voter.files().read(name, Outcome::decode));
+    this.groupLists = new Opened<>(name -> voter.files().read(name, Preface::decode).list());
   }
 
   /** The clustering that the path names. It is stale if it is not the newest, too. */
@@ -162,6 +167,13 @@ public final class ServedClusterings {
 
   public Outcome outcome(Clustering clustering) {
     return outcomes.get(clustering.outcome());
+  }
+
+  /** The listed groups, once they are ready at this site. */
+  public Optional<GroupList> groups(Clustering clustering) {
+    return clustering
+        .groups(Grouped.State.READY)
+        .map(ready -> groupLists.get(ready.files().getFirst()));
   }
 
   /** The outcome's flows, and after them this site's own. */

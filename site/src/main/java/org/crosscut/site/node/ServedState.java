@@ -75,7 +75,8 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
     return logged
         .get()
         .latest()
-        .filter(latest -> latest.files().withBlocks(List.of()).withGroups(null).names().anyMatch(files::lacks))
+        .filter(latest ->
+            latest.files().withBlocks(List.of()).withGroups(null).names().anyMatch(files::lacks))
         .map(latest ->
             ("a file of clustering %d is damaged or missing, and no other voter has given a copy."
                     + " If none can, run a round")
@@ -147,7 +148,9 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
 
   private static List<String> latestFiles(SiteState state) {
     // No publication waits for the files of groups, which a reader fetches if it must.
-    return state.latest().stream().flatMap(latest -> latest.files().withGroups(null).names()).toList();
+    return state.latest().stream()
+        .flatMap(latest -> latest.files().withGroups(null).names())
+        .toList();
   }
 
   private static Set<String> namesIn(SiteState one, SiteState other) {

@@ -18,7 +18,8 @@ public final class Grouping {
   private Grouping() {}
 
   /**
-   * By vertex its group, from 0 on and with no gap, or {@link #NONE}. Each edge is in both its ends' rows.
+   * By vertex its group, from 0 on and with no gap, or {@link #NONE}. Each edge is in both its
+   * ends' rows.
    *
    * @param share by entry, the sum of the edge's shares of its two ends' money
    */

@@ -45,7 +45,8 @@ final class Tier {
     int[] size = new int[start.length - 1];
     Arrays.fill(size, 1);
     float[] bits = new float[most + 1];
-    for (int s = 1; s <= most; s++) bits[s] = (float) (StrictMath.log(REACH / s) / StrictMath.log(2));
+    for (int s = 1; s <= most; s++)
+      bits[s] = (float) (StrictMath.log(REACH / s) / StrictMath.log(2));
     return new Tier(start, target, share, size, new float[size.length], bits);
   }
 
@@ -70,7 +71,8 @@ final class Tier {
     float[] kept = new float[nodes()];
     for (int v = 0; v < nodes(); v++) {
       float sum = 0;
-      for (int e = start[v]; e < start[v + 1]; e++) sum += label[target[e]] == label[v] ? share[e] : 0;
+      for (int e = start[v]; e < start[v + 1]; e++)
+        sum += label[target[e]] == label[v] ? share[e] : 0;
       accounts[label[v]] += size[v];
       kept[label[v]] += inside[v] + sum / 2;
     }
@@ -84,7 +86,8 @@ final class Tier {
         rests[v] = true;
         if (!moveNode(v, label, accounts, kept)) continue;
         moved = true;
-        for (int e = start[v]; e < start[v + 1]; e++) rests[target[e]] &= label[target[e]] == label[v];
+        for (int e = start[v]; e < start[v + 1]; e++)
+          rests[target[e]] &= label[target[e]] == label[v];
       }
     }
   }
@@ -152,7 +155,9 @@ final class Tier {
     return new Tier(begin, ends, sums, accounts, kept, bits);
   }
 
-  /** In the order of their first nodes, which keeps neighbours close. Returns how many there are. */
+  /**
+   * In the order of their first nodes, which keeps neighbours close. Returns how many there are.
+   */
   private static int renumber(int[] label) {
     int[] plusOne = new int[label.length];
     int groups = 0;

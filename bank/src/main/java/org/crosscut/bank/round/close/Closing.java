@@ -54,6 +54,7 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
       long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
       new HubPost(post).sendEarlierLabels(since, table.earlierLabels());
       table.storeNames();
+      if (post.spec().level() >= Levels.FOURTH) table.storeRowMaps();
       post.map().prepareClose();
       NonMembers nonMembers = new NonMembers(post, voters, share.residue());
       post.tellHub(
@@ -67,6 +68,7 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
       Kept kept = refine(table, activity, nonMembers, RingMemory.decode(memory));
       progress.stage("score at hub");
       List<String> files = table.awaitFiles();
+      List<String> rowMaps = table.awaitRowMaps();
       if (post.team().rank() > 0) {
         return Optional.empty();
       }
@@ -79,7 +81,7 @@ public record Closing(Share share, Post post, Voters voters, Progress progress, 
               kept.clusters,
               activity.checksums(),
               memory);
-      return Optional.of(new BankResult(index, files, List.of(), audit));
+      return Optional.of(new BankResult(index, files, rowMaps, audit));
     }
   }
 

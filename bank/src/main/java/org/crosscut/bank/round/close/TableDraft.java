@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.align.NameBins;
+import org.crosscut.bank.groups.Filing;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.names.PackedLists;
@@ -67,6 +68,7 @@ public final class TableDraft implements AutoCloseable {
   private final List<Part> parts;
   private @Nullable Aside<List<String>> storingNames;
   private @Nullable Aside<List<String>> storingLabels;
+  private @Nullable Aside<List<String>> storingRowMaps;
 
   /**
    * Sorts the names, and looks them up in an earlier table. It stores nothing yet. Collective.
@@ -194,6 +196,16 @@ public final class TableDraft implements AutoCloseable {
             });
   }
 
+  /** Starts to store what turns the hub's groups into names, after the round. */
+  void storeRowMaps() {
+    storingRowMaps = storing("storing rows", part -> Filing.rowMap(part.rows));
+  }
+
+  /** At rank 0, those files of all parts, if any. Collective. */
+  List<String> awaitRowMaps() {
+    return storingRowMaps == null ? List.of() : Gathering.fileNames(team, storingRowMaps.await());
+  }
+
   private Aside<List<String>> storing(String name, Function<Part, byte[]> file) {
     return new Aside<>(
         name,
@@ -286,6 +298,7 @@ public final class TableDraft implements AutoCloseable {
   public void close() {
     if (storingNames != null) storingNames.close();
     if (storingLabels != null) storingLabels.close();
+    if (storingRowMaps != null) storingRowMaps.close();
     namesFiles.close();
     names.close();
   }

@@ -1,0 +1,104 @@
+package org.crosscut.bank.groups;
+
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.store.BlockFile;
+import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.control.Grouped;
+import org.crosscut.protocol.groups.Glimpse;
+
+/**
+ * A bank's own accounts' groups in one clustering. It holds nothing open, and lasts as long as its
+ * label table. Damage is a {@link FormatException}, after which the store fetches the file again.
+ */
+public final class GroupTable {
+  /**
+   * An account in a group.
+   *
+   * @param accounts the group's at all banks, roughly: see {@link Glimpse}. A listed group has it
+   *     exactly.
+   * @param keptPercent likewise
+   */
+  public record Member(LabelTable.Label label, int group, int accounts, int keptPercent) {}
+
+  private final LabelTable labels;
+  private final FileStore files;
+  private final List<String> parts;
+  private final int bucketsAPart;
+
+  /** The groups must be ready. */
+  public GroupTable(LabelTable labels, Grouped groups, FileStore files) {
+    this.labels = labels;
+    this.files = files;
+    this.parts = groups.files().subList(1, groups.files().size());
+    this.bucketsAPart = labels.buckets() / parts.size();
+  }
+
+  /** Empty if the account is in no group. Its id must be spelled as in the label table. */
+  public Optional<Member> find(String account) {
+    int bucket = labels.bucketOf(account);
+    int inPart = bucket % bucketsAPart;
+    List<Member> found = new ArrayList<>();
+    read(
+        bucket / bucketsAPart,
+        file ->
+            visit(
+                GroupPart.read(file, inPart / GroupPart.BUCKETS_A_BLOCK),
+                bucket,
+                _ -> true,
+                found::add));
+    return found.stream().filter(member -> member.label.account().equals(account)).findAny();
+  }
+
+  /** Visits the members of some groups, in the table's order. This reads five bytes an account. */
+  public void forEach(IntPredicate groups, Consumer<Member> action) {
+    for (int part = 0; part < parts.size(); part++) {
+      int first = part * bucketsAPart;
+      read(
+          part,
+          file -> {
+            for (int block = 0, bucket = 0; block < file.count(); block++) {
+              GroupPart some = GroupPart.read(file, block);
+              for (int left = GroupPart.BUCKETS_A_BLOCK;
+                  left > 0 && bucket < bucketsAPart;
+                  left--) {
+                visit(some, first + bucket++, groups, action);
+              }
+            }
+          });
+    }
+  }
+
+  private void visit(GroupPart block, int bucket, IntPredicate groups, Consumer<Member> action) {
+    int inBlock = bucket % bucketsAPart % GroupPart.BUCKETS_A_BLOCK;
+    int first = block.starts()[inBlock];
+    List<LabelTable.Label> names = null;
+    for (int place = first; place < block.starts()[inBlock + 1]; place++) {
+      int group = block.group()[place];
+      if (group < 0 || !groups.test(group)) continue;
+      if (names == null) names = labels.labelsIn(bucket);
+      byte glimpse = block.glimpse()[place];
+      action.accept(
+          new Member(
+              names.get(place - first),
+              group,
+              Glimpse.accounts(glimpse),
+              Glimpse.keptPercent(glimpse)));
+    }
+  }
+
+  private void read(int part, Consumer<BlockFile> reader) {
+    try (Arena arena = Arena.ofConfined()) {
+      reader.accept(GroupPart.open(files.get(parts.get(part)), arena));
+    } catch (FormatException | InternalError e) {
+      files.doubt(parts.get(part));
+      throw e;
+    }
+  }
+}
