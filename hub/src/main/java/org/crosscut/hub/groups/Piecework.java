@@ -56,7 +56,7 @@ record Piecework(Sample.Head head, int lot) {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Found(int[] members, int cluster, byte glimpse, @Nullable ListedGroup listed) {}
+  record Found(int[] members, int cluster, byte glimpse, @Nullable ListedGroup listed) {}
 
   String file() {
     return file(lot);
@@ -148,7 +148,7 @@ record Piecework(Sample.Head head, int lot) {
     return pages;
   }
 
-  private static List<Found> find(Lot lot, double leastKept) {
+  static List<Found> find(Lot lot, double leastKept) {
     int[] group = lot.group();
     int[] place = Lot.orderBy(Arrays.stream(group).map(number -> number + 1).toArray());
     int[] byGroup = new int[place.length];

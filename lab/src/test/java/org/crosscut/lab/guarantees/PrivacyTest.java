@@ -41,6 +41,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.flows.FlowLinks;
+import org.crosscut.protocol.groups.Slip;
 import org.crosscut.protocol.traces.Letter;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.LabelChanges;
@@ -221,6 +222,10 @@ class PrivacyTest {
     assertEquals(List.of(), find("hub", allPlanted()));
     hubPages.forEach(page -> assertFalse(allPlanted().anyMatch(page::contains), page));
     for (Capture.Entry entry : capture("hub")) {
+      if (entry.topic().equals(Capture.POST) && !entry.sent()) {
+        assertTrue(Slip.decode(entry.body()) instanceof Slip.Want);
+        continue;
+      }
       assertTrue(
           isControl(entry) || entry.sent() || TO_THE_HUB.containsAll(formatsToTheHub(entry)),
           entry.topic());

@@ -3,6 +3,7 @@ package org.crosscut.protocol.groups;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
 
 /**
  * A post between a bank's leader and the hub's. The bank asks until it has an answer, so neither
@@ -61,8 +62,18 @@ public sealed interface Slip {
     ByteReader in = Envelope.read(FORMAT, 1, sealed);
     int kind = in.readByte();
     long round = in.readVarLong();
-    if (kind == 2) return new Failure(round, in.readString());
-    Want want = new Want(round, in.readVarInt(), in.readVarInt());
-    return kind == 0 ? want : new Piece(want, in.readVarInt(), in.readBytes());
+    Slip slip =
+        switch (kind) {
+          case 0 -> readWant(round, in);
+          case 1 -> new Piece(readWant(round, in), in.readVarInt(), in.readBytes());
+          case 2 -> new Failure(round, in.readString());
+          default -> throw new FormatException("no slip is of kind " + kind);
+        };
+    in.expectEnd();
+    return slip;
+  }
+
+  private static Want readWant(long round, ByteReader in) {
+    return new Want(round, in.readVarInt(), in.readVarInt());
   }
 }
