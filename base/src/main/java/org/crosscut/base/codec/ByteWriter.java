@@ -35,9 +35,13 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeLong(long value) {
+    return writeLowBytes(value, Long.BYTES);
+  }
+
+  public ByteWriter writeLowBytes(long value, int bytes) {
     makeRoom(Long.BYTES);
     Packed.LONGS.set(buffer, size, value);
-    size += Long.BYTES;
+    size += bytes;
     return this;
   }
 
