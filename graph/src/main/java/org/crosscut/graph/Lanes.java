@@ -13,7 +13,7 @@ import org.crosscut.base.Hoist;
  * one <em>lane</em>, which so fills {@code width} words, lowest bits first. All lanes' first words
  * come first, and so on. Consecutive numbers thus lie at the same bits of consecutive words.
  *
- * <p>Numbers of one or two bytes, and whole ints, simply follow each other.
+ * <p>Whole ints simply follow each other.
  */
 final class Lanes {
   static final ValueLayout.OfInt WORD = ValueLayout.JAVA_INT_UNALIGNED;
@@ -24,14 +24,9 @@ final class Lanes {
   private final int[] first = new int[AT_ONCE];
   private final int[] second = new int[AT_ONCE];
 
-  private final byte[] ones = new byte[AT_ONCE];
-  private final char[] twos = new char[AT_ONCE];
-
   // A copy that is given an array asks the JVM for its length, by a native call.
   private final MemorySegment firstBytes = MemorySegment.ofArray(first);
   private final MemorySegment secondBytes = MemorySegment.ofArray(second);
-  private final MemorySegment onesBytes = MemorySegment.ofArray(ones);
-  private final MemorySegment twosBytes = MemorySegment.ofArray(twos);
 
   static long bytes(int count, int width) {
     return (long) Math.ceilDiv(count, Integer.SIZE) * width * Integer.BYTES;
@@ -42,10 +37,6 @@ final class Lanes {
     int width = field.width();
     if (field.isInt()) {
       copy(MemorySegment.ofArray(values), (long) from * Integer.BYTES, into, offset, to - from);
-      return;
-    }
-    if (width == Byte.SIZE || width == Character.SIZE) {
-      packPlain(values, from, to, field, into, offset);
       return;
     }
     int lanes = width == 0 ? 0 : Math.ceilDiv(to - from, Integer.SIZE);
@@ -66,31 +57,6 @@ final class Lanes {
         }
       }
     }
-  }
-
-  private void packPlain(
-      int[] values, int from, int to, Column.Field field, MemorySegment into, long offset) {
-    long size = field.width() / Byte.SIZE;
-    for (int next = from, length; next < to; next += length) {
-      length = Math.min(AT_ONCE, to - next);
-      if (size == 1) {
-        narrow(values, next, length, field.base(), field.shift(), ones);
-      } else {
-        narrow(values, next, length, field.base(), field.shift(), twos);
-      }
-      MemorySegment.copy(
-          size == 1 ? onesBytes : twosBytes, 0, into, offset + (next - from) * size, length * size);
-    }
-  }
-
-  private static void narrow(int[] values, int at, int count, int base, int shift, byte[] into) {
-    Hoist.arrays(values, into);
-    for (int i = 0; i < count; i++) into[i] = (byte) ((values[at + i] - base) >> shift);
-  }
-
-  private static void narrow(int[] values, int at, int count, int base, int shift, char[] into) {
-    Hoist.arrays(values, into);
-    for (int i = 0; i < count; i++) into[i] = (char) ((values[at + i] - base) >> shift);
   }
 
   private static void deposit(
@@ -123,10 +89,6 @@ final class Lanes {
       copy(bytes, place, MemorySegment.ofArray(into), (long) at * Integer.BYTES, to - from);
       return;
     }
-    if (field.width() == Byte.SIZE || field.width() == Character.SIZE) {
-      unpackPlain(bytes, offset, field, from, to, into, at - from);
-      return;
-    }
     int lanes = Math.ceilDiv(count, Integer.SIZE);
     for (int next = from, length; next < to; next += length) {
       int lane = next % lanes;
@@ -140,37 +102,6 @@ final class Lanes {
       extract(first, second, length, field, bit % Integer.SIZE);
       System.arraycopy(first, 0, into, at + next - from, length);
     }
-  }
-
-  private void unpackPlain(
-      MemorySegment bytes,
-      long offset,
-      Column.Field field,
-      int from,
-      int to,
-      int[] into,
-      int shift) {
-    long size = field.width() / Byte.SIZE;
-    for (int next = from, length; next < to; next += length) {
-      length = Math.min(AT_ONCE, to - next);
-      MemorySegment.copy(
-          bytes, offset + next * size, size == 1 ? onesBytes : twosBytes, 0, length * size);
-      if (size == 1) {
-        widen(ones, length, field.base(), field.shift(), into, next + shift);
-      } else {
-        widen(twos, length, field.base(), field.shift(), into, next + shift);
-      }
-    }
-  }
-
-  private static void widen(byte[] values, int count, int base, int shift, int[] into, int at) {
-    Hoist.arrays(values, into);
-    for (int i = 0; i < count; i++) into[at + i] = base + ((values[i] & 0xff) << shift);
-  }
-
-  private static void widen(char[] values, int count, int base, int shift, int[] into, int at) {
-    Hoist.arrays(values, into);
-    for (int i = 0; i < count; i++) into[at + i] = base + (values[i] << shift);
   }
 
   static void copy(MemorySegment from, long offset, MemorySegment to, long at, int words) {

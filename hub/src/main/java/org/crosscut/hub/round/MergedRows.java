@@ -1,6 +1,7 @@
 package org.crosscut.hub.round;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
@@ -34,6 +35,7 @@ final class MergedRows {
   // Of one page, which stays in a core's cache until it is written.
   private final int[] start = new int[Graph.PAGE_ROWS + 1];
   private final int[] next = new int[start.length];
+  private long[] byRow = new long[0];
   private int[] slot = new int[0];
   private int[] code = new int[0];
 
@@ -106,8 +108,10 @@ final class MergedRows {
     System.arraycopy(start, 0, next, 0, start.length);
     slot = IntArrays.grow(slot, size, 0);
     code = IntArrays.grow(code, size, 0);
-    place(far.keys(page), far.size(page), next, slot, code);
-    place(near.keys(page), near.size(page), next, slot, code);
+    byRow = LongArrays.grow(byRow, size, 0);
+    place(far.keys(page), far.size(page), next, byRow);
+    place(near.keys(page), near.size(page), next, byRow);
+    split(byRow, size, slot, code);
   }
 
   private static void count(long[] keys, int size, int[] counts) {
@@ -117,13 +121,20 @@ final class MergedRows {
     }
   }
 
-  private static void place(long[] keys, int size, int[] next, int[] slot, int[] code) {
-    Hoist.arrays(keys, next, slot, code);
+  private static void place(long[] keys, int size, int[] next, long[] into) {
+    Hoist.arrays(keys, next, into);
     for (int i = 0; i < size; i++) {
-      long key = keys[i];
-      int at = next[(int) (key >>> Piles.ROW_SHIFT)]++;
-      slot[at] = (int) (key >>> EntryCode.BITS) & Integer.MAX_VALUE;
-      code[at] = (int) key & CODE_MASK;
+      into[next[(int) (keys[i] >>> Piles.ROW_SHIFT)]++] = keys[i];
+    }
+  }
+
+  private static void split(long[] keys, int size, int[] slot, int[] code) {
+    Hoist.arrays(keys, slot, code);
+    for (int i = 0; i < size; i++) {
+      slot[i] = (int) (keys[i] >>> EntryCode.BITS) & Integer.MAX_VALUE;
+    }
+    for (int i = 0; i < size; i++) {
+      code[i] = (int) keys[i] & CODE_MASK;
     }
   }
 }

@@ -48,7 +48,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reversed {
   private static final int BUCKET_BITS = Integer.SIZE - EdgePage.ROW_BITS;
-  private static final int IN_BUCKET = (1 << BUCKET_BITS) - 1;
   private static final int IN_PAGE = EdgePage.ROWS - 1;
   private static final int IDS_A_TASK = 1 << 21;
   private static final int HAS_PAIRS = 1;

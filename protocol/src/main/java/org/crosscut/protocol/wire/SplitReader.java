@@ -1,6 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
@@ -52,7 +53,7 @@ public final class SplitReader {
     ByteReader in = begin(SplitPage.NEAR, part, of);
     int count = readCells(in, (long) rows() * (reach - firstRow));
     for (int block = 0; block + 1 < runs.length; block++) {
-      takeTriangle(runs[block], runs[block + 1], endOf(block));
+      takeTriangle(runs[block], runs[block + 1], endOf(block), count);
     }
     endRun(in, count, true);
     in.expectEnd();
@@ -138,24 +139,32 @@ public final class SplitReader {
     cellsBefore = end;
   }
 
-  /** The same for rows that have a cell for each later row before {@code high}. */
-  private void takeTriangle(int from, int to, int high) {
+  /**
+   * The same, in a part's only run, for rows with a cell for each later row before {@code high}.
+   */
+  private void takeTriangle(int from, int to, int high, int count) {
+    int lastRow = high - 1 - firstRow;
+    long lastCell = cellsBefore + triangle(lastRow - from) - 1;
+    cellsBefore = lastCell + 1 - triangle(lastRow - to);
+    int found = Arrays.binarySearch(column.values, next, count, cellsBefore);
+    int end = found < 0 ? -found - 1 : found;
     long[] cell = column.values;
     int[] sources = source;
     int[] targets = target;
-    int lastRow = high - 1 - firstRow;
-    long lastCell = cellsBefore + triangle(lastRow - from) - 1;
-    long end = lastCell + 1 - triangle(lastRow - to);
     Hoist.arrays(cell, sources, targets);
-    int e = next;
-    for (int at = size; cell[e] < end; e++) {
-      long later = lastCell - cell[e];
-      int room = ((int) Math.sqrt((double) (8 * later + 1)) + 1) >> 1;
-      sources[at + e] = lastRow - room;
-      targets[at + e] = high - 1 - (int) (later - triangle(room - 1));
+    // Only short loops get vector instructions. The products may wrap around.
+    for (int e = next; e < end; e++) {
+      sources[e] = (int) Math.sqrt((double) (8 * (lastCell - cell[e]) + 1));
     }
-    next = e;
-    cellsBefore = end;
+    for (int e = next; e < end; e++) {
+      targets[e] = (int) (lastCell - cell[e]);
+    }
+    for (int e = next; e < end; e++) {
+      int room = (sources[e] + 1) >> 1;
+      sources[e] = lastRow - room;
+      targets[e] = high - 1 - targets[e] + (room >> 1) * ((room - 1) | 1);
+    }
+    next = end;
   }
 
   private static long triangle(long side) {
