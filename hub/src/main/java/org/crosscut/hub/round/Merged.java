@@ -11,6 +11,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadTerms;
+import org.crosscut.spectral.components.Flood;
 import org.crosscut.spectral.multilevel.HeadStart;
 import org.crosscut.spectral.pass.Survey;
 
@@ -28,6 +29,7 @@ record Merged(
     List<UploadTerms> terms,
     Graph graph,
     Survey survey,
+    Flood flood,
     HeadStart tiles,
     Ghosts ghosts,
     List<int[]> runs) {
@@ -38,8 +40,8 @@ record Merged(
     Tiling tiling = layout.tiling(team.size());
     Ghosts ghosts = new Ghosts(team, layout, tiling, delivery);
     try (Uploaded uploaded =
-        new Uploaded(team.rank(), layout, tiling, ghosts.tables(tiling), delivery)) {
-      Strips strips = new Strips(spec, team, layout, tiling, uploaded, delivery);
+        new Uploaded(team.rank(), layout, tiling, ghosts.tables(tiling), delivery, progress)) {
+      Strips strips = new Strips(spec, team, layout, tiling, uploaded, delivery, progress);
       progress.stage("merge");
       Strips.Written rows = strips.write();
       return new Merged(
@@ -49,6 +51,7 @@ record Merged(
           List.of(),
           rows.graph(),
           rows.survey(),
+          rows.flood(),
           rows.tiles(),
           ghosts,
           uploaded.runs());
@@ -58,7 +61,16 @@ record Merged(
   /** With the graph that the {@link Patches} of these indexes have made of its own. */
   Merged patched(Graph patched, List<Upload> indexes, Delivery delivery) {
     return new Merged(
-        layout, tiling, delivery.entries(), termsOf(indexes), patched, survey, tiles, ghosts, runs);
+        layout,
+        tiling,
+        delivery.entries(),
+        termsOf(indexes),
+        patched,
+        survey,
+        flood,
+        tiles,
+        ghosts,
+        runs);
   }
 
   private static List<UploadTerms> termsOf(List<Upload> indexes) {

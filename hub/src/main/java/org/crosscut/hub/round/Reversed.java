@@ -13,6 +13,7 @@ import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.base.Progress;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
@@ -123,7 +124,7 @@ final class Reversed {
   private final int[] firstSlots;
 
   /** Collective. */
-  Reversed(Team team, Tiling tiling, Uploaded uploaded) {
+  Reversed(Team team, Tiling tiling, Uploaded uploaded, Progress progress) {
     this.team = team;
     this.tiling = tiling;
     this.ids = tiling.vertices();
@@ -138,12 +139,12 @@ final class Reversed {
     List<List<Waves.Range>> waves =
         new Waves(tiling, EdgePage.ROWS, PAGES_OF_A_STREAM)
             .of(team.rank(), tiling.stretches(team.rank(), v -> v));
-    for (List<Waves.Range> wave : waves) {
-      send(wave, rows -> firstOf(uploaded.awaitFirst(rows.from())));
+    try (var _ = progress.span("far pairs")) {
+      waves.forEach(wave -> send(wave, rows -> firstOf(uploaded.awaitFirst(rows.from()))));
     }
     if (Collectives.sum(team, uploaded.hasEarlyParts() ? 1 : 0) > 0) {
-      for (List<Waves.Range> wave : waves) {
-        send(wave, rows -> restOf(uploaded.awaitFar(rows.from())));
+      try (var _ = progress.span("far weights")) {
+        waves.forEach(wave -> send(wave, rows -> restOf(uploaded.awaitFar(rows.from()))));
       }
     }
     this.batches = List.copyOf(named.values());

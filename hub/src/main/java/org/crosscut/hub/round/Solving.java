@@ -28,6 +28,8 @@ import org.crosscut.spectral.pass.Survey;
  * and then patched. Only a graph whose samples have all passed is solved.
  */
 final class Solving {
+  private static final int LARGE_ROWS = 1 << 22;
+
   /** The graph of the uploads, its solution, and what the banks said of both. */
   record Solved(List<Upload> uploads, Merged merged, Fresh fresh, History history) {}
 
@@ -128,7 +130,9 @@ final class Solving {
   private Ready prepare(Delivery delivery, Supplier<List<Upload>> indexes, Progress progress) {
     Merged merged = Merged.of(spec, team, delivery, progress);
     progress.stage("components");
-    Groundwork ahead = Groundwork.of(merged.graph(), spec.k(), merged.survey());
+    // The heap would grow, and never shrink, sooner than give up the uploads' edges.
+    if (merged.graph().owned() >= LARGE_ROWS) System.gc();
+    Groundwork ahead = Groundwork.of(merged.graph(), spec.k(), merged.survey(), merged.flood());
     progress.stage("measure at banks");
     List<Upload> passed = indexes.get();
     progress.stage("patch");

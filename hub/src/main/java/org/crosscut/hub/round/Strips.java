@@ -11,19 +11,21 @@ import org.crosscut.base.Aside;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.GraphWriter;
 import org.crosscut.hub.round.Waves.Range;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.spectral.components.Flood;
 import org.crosscut.spectral.multilevel.HeadStart;
 import org.crosscut.spectral.pass.Survey;
 
 /**
- * Writes and surveys a rank's rows, and searches their tiles, while their near parts arrive, in
- * <em>strips</em> that one thread each walks along. Strips are taken as their parts come, which
- * changes no row. Their degrees cross between ranks in {@link Waves}, so no message depends on that
- * either.
+ * Writes, surveys and floods a rank's rows, and searches their tiles, while their near parts
+ * arrive, in <em>strips</em> that one thread each walks along. Strips are taken as their parts
+ * come, which changes no row. Their degrees cross between ranks in {@link Waves}, so no message
+ * depends on that either.
  */
 final class Strips {
   /** A strip reads the parts before it in its block again, which is a tenth more at this length. */
@@ -32,10 +34,12 @@ final class Strips {
   private static final int FEWEST_OF_A_RANK = 32;
 
   /** A graph, and what has been found out about it on the way. */
-  record Written(Graph graph, Survey survey, HeadStart tiles) {}
+  record Written(Graph graph, Survey survey, Flood flood, HeadStart tiles) {}
 
+  private final Team team;
   private final Uploaded uploaded;
   private final Parts parts;
+  private final Progress progress;
   private final NearParts near;
   private final int first;
   private final GraphWriter writer;
@@ -54,11 +58,20 @@ final class Strips {
   private boolean hasEnded;
 
   /** Waits for all far parts, and for every rank to have their edges. Collective. */
-  Strips(RoundSpec spec, Team team, Layout layout, Tiling tiling, Uploaded uploaded, Parts parts) {
+  Strips(
+      RoundSpec spec,
+      Team team,
+      Layout layout,
+      Tiling tiling,
+      Uploaded uploaded,
+      Parts parts,
+      Progress progress) {
+    this.team = team;
     this.uploaded = uploaded;
     this.parts = parts;
+    this.progress = progress;
     this.first = tiling.vertices().first(team.rank());
-    Reversed reversed = new Reversed(team, tiling, uploaded);
+    Reversed reversed = new Reversed(team, tiling, uploaded, progress);
     this.near = new NearParts(team, layout, tiling, uploaded);
     near.addNeighbours(reversed.neighbours());
     long nearEntries = near.isEmpty() ? 0 : 8L * tiling.vertices().count(team.rank());
@@ -87,6 +100,7 @@ final class Strips {
     Aside<Boolean> writing = new Aside<>("rows", this::writeAll);
     // Each fills the cores that the other leaves idle at the end of a batch.
     Aside<Boolean> searching = new Aside<>("tiles", this::searchAll);
+    Aside<Flood> flooding = new Aside<>("flood", this::floodAll);
     try {
       for (List<Range> wave : waves) {
         if (!isWritten(wave)) writing.await();
@@ -94,16 +108,28 @@ final class Strips {
       }
       writing.await();
       searching.await();
+      Flood flood = flooding.await();
+      return new Written(writer.finish(), survey.finish(team), flood, tiles);
     } finally {
+      flooding.stop();
       writing.stop();
       searching.stop();
     }
-    Graph graph = writer.finish();
-    return new Written(graph, survey.finish(graph.team()), tiles);
+  }
+
+  private Flood floodAll() {
+    Flood flood = new Flood(writer.owned());
+    for (List<Range> wave : waves) {
+      if (!isWritten(wave)) break;
+      flood.spread(
+          wave.stream().map(strip -> new Flood.Stripe(strip.from(), strip.to())).toList(),
+          writer::rows);
+    }
+    return flood;
   }
 
   private boolean writeAll() {
-    try {
+    try (var _ = progress.span("rows")) {
       List<Range> waiting = new ArrayList<>(waves.stream().flatMap(List::stream).toList());
       while (!waiting.isEmpty()) {
         List<Range> ready =

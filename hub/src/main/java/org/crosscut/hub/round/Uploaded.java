@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Pool;
+import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Slabs;
@@ -66,7 +67,7 @@ final class Uploaded implements AutoCloseable {
   private boolean hasEnded;
 
   /** Begins to read the pages. {@code ghosts} are the {@link Ghosts#tables}. */
-  Uploaded(int rank, Layout layout, Tiling tiling, int[][] ghosts, Parts parts) {
+  Uploaded(int rank, Layout layout, Tiling tiling, int[][] ghosts, Parts parts, Progress progress) {
     this.layout = layout;
     this.tiling = tiling;
     this.pages = tiling.pages(rank);
@@ -84,12 +85,12 @@ final class Uploaded implements AutoCloseable {
     this.endOfBlocks = new int[pages.size()];
     this.reach = new int[pages.size()];
     this.near = new MemorySegment[pages.size()];
-    this.reading = new Aside<>("uploads", () -> readAll(parts));
+    this.reading = new Aside<>("uploads", () -> readAll(parts, progress));
   }
 
-  private boolean readAll(Parts parts) {
+  private boolean readAll(Parts parts, Progress progress) {
     Pool<Edges> scratch = new Pool<>(Edges::new);
-    try {
+    try (var _ = progress.span("pages")) {
       List<Integer> due =
           IntStream.range(0, pages.size())
               .boxed()

@@ -131,8 +131,9 @@ class MergedTest {
     Tiling tiling = new Tiling(ROWS, 1);
     Delivery delivery = delivery(() -> {});
     int[][] ghosts = new Ghosts(Team.SOLO, layout(), tiling, delivery).tables(tiling);
-    try (Uploaded uploaded = new Uploaded(0, layout(), tiling, ghosts, delivery)) {
-      Strips strips = new Strips(SPEC, Team.SOLO, layout(), tiling, uploaded, delivery);
+    try (Uploaded uploaded = new Uploaded(0, layout(), tiling, ghosts, delivery, Progress.NONE)) {
+      Strips strips =
+          new Strips(SPEC, Team.SOLO, layout(), tiling, uploaded, delivery, Progress.NONE);
       try (Aside<Strips.Written> writing = new Aside<>("writing", strips::write)) {
         assertTrue(strips.isWritten(List.of(new Waves.Range(0, 2 * EdgePage.ROWS))));
         late.completeExceptionally(new Aborted("the read failed"));
@@ -199,7 +200,8 @@ class MergedTest {
     List<List<Waves.Range>> waves =
         new Waves(tiling, EdgePage.ROWS / 32, 8).of(0, tiling.stretches(0, v -> v));
     try (Uploaded uploaded =
-        new Uploaded(0, layout(), tiling, ghosts.tables(tiling), delivery(() -> {}))) {
+        new Uploaded(
+            0, layout(), tiling, ghosts.tables(tiling), delivery(() -> {}), Progress.NONE)) {
       List<Waves.Range> early =
           waves.subList(0, waves.size() - 1).stream().flatMap(List::stream).toList();
       early.forEach(rows -> uploaded.awaitFirst(rows.to() - 1));
@@ -333,7 +335,7 @@ class MergedTest {
     Delivery delivery = delivery(() -> {});
     Merged merged = Merged.of(SPEC, team, delivery, Progress.NONE);
     List<Upload> indexes = indexes(layout());
-    Groundwork ahead = Groundwork.of(merged.graph(), 1, merged.survey());
+    Groundwork ahead = Groundwork.of(merged.graph(), 1, merged.survey(), merged.flood());
     Groundwork patched = Patches.of(merged, indexes, delivery).map(ahead::patched).orElse(ahead);
     assertIsAsIfAnew(patched);
     return merged.patched(patched.graph(), indexes, delivery);

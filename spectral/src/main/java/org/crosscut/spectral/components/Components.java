@@ -7,6 +7,7 @@ import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connected components, in which an edge of weight zero joins nothing. {@link Giant} finds most of
@@ -25,29 +26,30 @@ public record Components(int[] root, int[] outside, int giant) {
 
   /** For each slot, the lowest global id in its component. Collective. */
   public static int[] of(Graph graph) {
-    Components found = find(graph, Survey.ofOwned(graph), () -> {});
+    Components found = find(graph, Survey.ofOwned(graph), null, () -> {});
     return Vertices.spread(graph, v -> found.root[v] == GIANT ? found.giant : found.root[v] - 1);
   }
 
-  /** {@code meanwhile} is as in {@link Giant#others}. Collective. */
-  static Components find(Graph graph, Survey survey, Runnable meanwhile) {
+  /** The last two are as in {@link Giant#others}. Collective. */
+  static Components find(Graph graph, Survey survey, @Nullable Flood ahead, Runnable meanwhile) {
     if (!survey.mayHaveZeros()) {
-      return find(graph, meanwhile);
+      return find(graph, ahead, meanwhile);
     }
     Graph positive = graph.excerpt(Marks.all(graph.owned()), (_, _, _, _) -> {});
     try {
-      return find(positive, meanwhile);
+      return find(positive, null, meanwhile);
     } finally {
       positive.discard();
     }
   }
 
-  private static Components find(Graph graph, Runnable meanwhile) {
+  private static Components find(Graph graph, @Nullable Flood ahead, Runnable meanwhile) {
     // Zeroing it takes one thread as long as the flood takes all.
     int[][] made = new int[1][];
     long[] dry =
         Giant.others(
             graph,
+            ahead,
             () -> {
               meanwhile.run();
               made[0] = new int[graph.slots()];

@@ -10,6 +10,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds nearly all of one component, with a bit for each slot. The ranks' {@link Flood}s mostly
@@ -27,10 +28,11 @@ final class Giant {
   /**
    * Marks the slots that are not known to be in it. Collective.
    *
+   * @param ahead has read all rows, if there is one
    * @param meanwhile may use the team, while other threads flood
    */
-  static long[] others(Graph graph, Runnable meanwhile) {
-    long[] dry = joined(graph, flood(graph, meanwhile));
+  static long[] others(Graph graph, @Nullable Flood ahead, Runnable meanwhile) {
+    long[] dry = joined(graph, flood(graph, ahead, meanwhile).marks());
     long all = graph.partition().total();
     long left = Collectives.sum(graph.team(), Marks.count(Marks.below(dry, graph.owned())));
     for (long gain = all;
@@ -44,8 +46,8 @@ final class Giant {
     return dry;
   }
 
-  private static long[] flood(Graph graph, Runnable meanwhile) {
-    try (Aside<long[]> flood = new Aside<>("flood", () -> Flood.of(graph))) {
+  private static Flood flood(Graph graph, @Nullable Flood ahead, Runnable meanwhile) {
+    try (Aside<Flood> flood = new Aside<>("flood", () -> ahead == null ? Flood.of(graph) : ahead)) {
       meanwhile.run();
       return flood.await();
     }

@@ -11,6 +11,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Survey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The components that are published whole: those with fewer than n / (10 k) accounts, and those not
@@ -28,13 +29,19 @@ public record Islands(
 
   /** Finds the islands. Collective. */
   public static Islands split(Graph graph, int k) {
-    return split(graph, Survey.ofOwned(graph), k, () -> {});
+    return split(graph, Survey.ofOwned(graph), k, null, () -> {});
   }
 
-  /** The same. {@code meanwhile} may use the team, while other threads read the rows. */
-  public static Islands split(Graph graph, Survey survey, int k, Runnable meanwhile) {
+  /**
+   * The same.
+   *
+   * @param ahead has read all rows, if there is one
+   * @param meanwhile may use the team, while other threads read the rows
+   */
+  public static Islands split(
+      Graph graph, Survey survey, int k, @Nullable Flood ahead, Runnable meanwhile) {
     Team team = graph.team();
-    Components components = Components.find(graph, survey, meanwhile);
+    Components components = Components.find(graph, survey, ahead, meanwhile);
     int[] root = components.root();
     int giant = components.giant();
     Roots rest = Roots.of(graph, root, components.outside());

@@ -4,7 +4,7 @@
  * <ul>
  *   <li>{@link org.crosscut.spectral.components.Components}: the components of a partitioned graph.
  *   <li>{@code Giant}: finds most of one component, in bits.
- *   <li>{@code Flood}: marks most of a rank's giant cheaply.
+ *   <li>{@link org.crosscut.spectral.components.Flood}: marks most of a rank's giant cheaply.
  *   <li>{@code AcrossRanks}: joins what each rank has found alone.
  *   <li>{@link org.crosscut.spectral.components.Islands}: those that are published whole.
  *   <li>{@code Roots}: how these reach a component's root on another rank.
