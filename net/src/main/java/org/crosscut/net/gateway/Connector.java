@@ -255,6 +255,7 @@ final class Connector implements AutoCloseable {
       Peer peer = peers.apply(site);
       // One that comes late must not bring its session back.
       Session session = peer.known(hello.session()).orElseThrow(ConnectException::new);
+      hello.writeTo(connection);
       new ExtraLane(session, peer.mail(), hello.lane(), () -> true).run(socket, connection);
     } else {
       peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
@@ -393,7 +394,10 @@ final class Connector implements AutoCloseable {
       socket.useSmallBuffers();
       Connection connection = dial(route, socket, session.id());
       int lane = place < ExtraLane.HERALDS ? ExtraLane.HERALD : ExtraLane.CARRIER;
-      new Packet.Hello(session.id(), lane).writeTo(connection);
+      Packet hello = new Packet.Hello(session.id(), lane);
+      hello.writeTo(connection);
+      // The far end may have given up on the handshake, and a chunk that is lost ends the session.
+      if (!hello.equals(Packet.readFrom(connection))) throw new ProtocolException("no echo");
       new ExtraLane(
               session, peers.apply(route.to()).mail(), lane, () -> session.width().wants(place))
           .run(socket, connection);

@@ -18,7 +18,8 @@ import org.crosscut.net.socket.Connection;
  * <pre>
  * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card | Retired | Post
  *        | Farewell
- * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
+ * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler.
+ *                                                      An extra lane's is echoed
  * State   = 1:u8 active:u8 term:varint probe:u8 Position   a body, which 0.6 overlooks, invites posts.
  *                                                      It is 1 + the extra lanes wished for, or 0
  * Signal  = 2:u8 number:varint                         its body is in {@link Shorthand}

@@ -38,6 +38,7 @@ final class Widening {
   private static final long THIN_BYTES_A_SECOND = 500_000;
 
   private static final int THIN_BACKLOG_SECONDS = 60;
+  private static final int THIN_TRIAL_LANES = 3;
 
   private static final int LEAST_LANES = 2;
   private static final double LEAST_GAIN = 1.25;
@@ -146,8 +147,9 @@ final class Widening {
   private long toTry(long rate, long backlogBytes) {
     long most = Math.min(backlogBytes / BACKLOG_BYTES_A_LANE, rate / LEAST_BYTES_A_LANE_SECOND);
     if (lanes == 0) {
-      boolean risky = rate < THIN_BYTES_A_SECOND && backlogBytes < THIN_BACKLOG_SECONDS * rate;
-      return risky || rate >= ENOUGH_BYTES_A_SECOND ? 0 : Math.min(most, TRIAL_LANES);
+      if (rate >= ENOUGH_BYTES_A_SECOND) return 0;
+      if (rate >= THIN_BYTES_A_SECOND) return Math.min(most, TRIAL_LANES);
+      return backlogBytes < THIN_BACKLOG_SECONDS * rate ? 0 : Math.min(most, THIN_TRIAL_LANES);
     }
     if (rate >= FULL_BYTES_A_SECOND) return 0;
     long needed = lanes * AIM_BYTES_A_SECOND / Math.max(1, rate);

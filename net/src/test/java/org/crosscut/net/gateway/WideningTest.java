@@ -48,7 +48,7 @@ class WideningTest {
     upload(10, 1.7, 100, Widening.MOST_LANES);
     assertEquals(0, mostLanes);
     upload(40, 1.7, 100, Widening.MOST_LANES);
-    assertEquals(8, mostLanes);
+    assertEquals(3, mostLanes);
   }
 
   @Test
