@@ -47,6 +47,7 @@ so it is too high where many transfers share a pair. Bytes that were uploaded tw
 
 - **The best half second is the link's rate.** On a tiny graph that was the heartbeats' 0.02 Mbit/s, and the limit came to 3.5 s of a round of 4.5.
   A rate now counts only if two further windows bear it out. A bank that produces steadily below its link's rate still fools it.
+  Asking that of the three best windows left no rate where readers caught up twice. The search now goes on down, past at most half of the bytes.
 - **A bank with nothing queued has finished sending.** At 2 Mbit/s the hub was named as waited for, for seconds, while one upload drained from
   the sockets. A bank now also counts while its data arrives. The share of sending still misses what sockets hold.
 - **All that other programs use is taken from the node.** On a shared host that was 80 to 98% in every row, and hid what nodes waited for.
