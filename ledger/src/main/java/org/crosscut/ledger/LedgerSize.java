@@ -20,8 +20,8 @@ public record LedgerSize(long diskBytes, long mergingBytes, long cachedBytes) {
   private static final double A_NAME_CACHED = 2.6;
   private static final double MERGING_SHARE = 0.7;
 
-  /** Names are kept for so many days, whatever their limit. */
-  private static final double LEAST_DAYS = 3;
+  /** Whatever their limit, names are kept for today and three days before. */
+  private static final double LEAST_DAYS = 4;
 
   /** Of dated rows, mirrors included, over so many days. A limit of 0 is for rows with no names. */
   public static LedgerSize of(long ids, long rows, int days, long namesLimit) {

@@ -31,7 +31,7 @@ public final class HubMemory {
   /** The textbook method has the rows in arrays, with a second set of weights. */
   private static final double TEXTBOOK_AN_EDGE = 24;
 
-  private static final double FILES_AN_EDGE = 9;
+  private static final double FILES_AN_EDGE = 12;
 
   // A sample of a payments graph at the default epsilon.
   private static final double EDGES_A_VERTEX = 4.5;
