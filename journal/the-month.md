@@ -49,7 +49,10 @@ The constants were fitted to the two smaller runs, and held against the publishe
 | The merchants' | 1.18; 1.17 | 0.07; 0.07 | 1.35; 2.06 |
 | The hub | | 0.20; 0.20 | 1.46; 1.99 |
 
-Disk is within 16%. **Memory is up to 34% low**, though those peaks include mapped files and heaps that nothing pressed. The hub's rows have since grown from 3.6 to 5 bytes an entry, and its estimate was scaled without a run.
+Disk is within 16%. **Memory is up to 34% low**, though those peaks include mapped files and heaps that nothing pressed.
+
+The hub's rows then grew from 3.6 to 5 bytes an entry, and its estimate was scaled. Another run had two banks, 2 million accounts and three days of `--scattered` with ids.
+The banks' data, temporary files and memory were within 19%. The hub's files were estimated 40% too high, and its memory 34%.
 
 ## Refusing for disk
 
