@@ -35,7 +35,20 @@ public final class Indices {
     return Arrays.copyOf(found, size);
   }
 
-  /** The same as a set. */
+  /** The places of the ones among some bits, ascending. It uses one core. */
+  public static int[] of(long[] words) {
+    int count = 0;
+    for (long word : words) count += Long.bitCount(word);
+    int[] places = new int[count];
+    for (int word = 0, next = 0; word < words.length; word++) {
+      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+        places[next++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return places;
+  }
+
+  /** As {@link #where}, but a set. */
   public static BitSet setWhere(int count, IntPredicate test) {
     long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
     Parallel.forRange(

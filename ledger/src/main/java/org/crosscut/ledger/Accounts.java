@@ -68,6 +68,16 @@ public final class Accounts {
         dictionary.image(Objects.checkIndex(page, NamePage.count(size())), extent));
   }
 
+  /**
+   * As {@link Snapshot#namePage}, or else its place, for {@link NamePage#fetch} on this machine.
+   */
+  public byte[] pageOrPlace(int page) {
+    return dictionary
+        .stored(Objects.checkIndex(page, NamePage.count(size())), extent)
+        .map(NamePage::encode)
+        .orElseGet(() -> page(page));
+  }
+
   /** The bank of each account, in an unsigned byte. */
   public byte[] banks(int[] ids) {
     byte[] banks = new byte[ids.length];

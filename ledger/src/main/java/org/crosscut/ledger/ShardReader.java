@@ -95,9 +95,12 @@ public final class ShardReader {
     return new EdgeList(payer, payee, weight, size);
   }
 
-  /** Visits a shard's payees, in any order, with each bank whose mirrors have a positive sum. */
+  /**
+   * Visits a shard's payees, in any order and at least once, with each bank whose mirrors have a
+   * positive sum.
+   */
   public void forEachMirrored(Shard shard, MirrorVisitor visitor) {
-    for (Sums sums = shard.sums(); byPayee.next(sums) > 0; ) {
+    for (Sums sums = shard.sums(); byPayee.nextSigns(sums) > 0; ) {
       visitPayees(shard, byPayee.keepPositive(_ -> {}), visitor);
     }
   }

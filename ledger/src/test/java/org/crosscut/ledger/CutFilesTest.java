@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,8 +12,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.ledger.store.StoredPage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,26 @@ class CutFilesTest {
   void close() {
     own.close();
     other.close();
+  }
+
+  @Test
+  void namesComeFromTheirFileOrElseNotAtAll() throws IOException {
+    Snapshot cut = own.cut();
+    byte[] place = cut.accounts().pageOrPlace(0);
+    while (place.length > 1000) {
+      LockSupport.parkNanos(1_000_000);
+      place = cut.accounts().pageOrPlace(0);
+    }
+    assertArrayEquals(cut.namePage(0), NamePage.fetch(place).orElseThrow());
+    assertArrayEquals(cut.namePage(1), NamePage.fetch(cut.accounts().pageOrPlace(1)).orElseThrow());
+
+    Path file = StoredPage.read(Envelope.read("crosscut.names-place", 1, place)).file();
+    try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+      bytes.writeLong(-1);
+    }
+    assertTrue(NamePage.fetch(place).isEmpty());
+    Files.delete(file);
+    assertTrue(NamePage.fetch(place).isEmpty());
   }
 
   @Test

@@ -10,20 +10,28 @@ import org.crosscut.base.codec.Packed;
 public final class KeyedHash {
   static final int KEY_BYTES = 16;
 
-  private final long key0;
-  private final long key1;
+  // The state before the first word.
+  final long first0;
+  final long first1;
+  final long first2;
+  final long first3;
 
   public KeyedHash(byte[] key) {
-    key0 = (long) Packed.LONGS.get(key, 0);
-    key1 = (long) Packed.LONGS.get(key, Long.BYTES);
+    long key0 = (long) Packed.LONGS.get(key, 0);
+    long key1 = (long) Packed.LONGS.get(key, Long.BYTES);
+    first0 = key0 ^ 0x736f6d6570736575L;
+    first1 = key1 ^ 0x646f72616e646f6dL ^ 0xee;
+    first2 = key0 ^ 0x6c7967656e657261L;
+    first3 = key1 ^ 0x7465646279746573L;
   }
 
   /** Stores a name's first 64 bits in {@code hash[at]}, and the next 32 in {@code check[at]}. */
   public void hash(byte[] bytes, int from, int to, long[] hash, int[] check, int at) {
-    long v0 = key0 ^ 0x736f6d6570736575L;
-    long v1 = key1 ^ 0x646f72616e646f6dL ^ 0xee;
-    long v2 = key0 ^ 0x6c7967656e657261L;
-    long v3 = key1 ^ 0x7465646279746573L;
+    long v0 = first0;
+    long v1 = first1;
+    long v2 = first2;
+    long v3 = first3;
+
     int words = (to - from) / Long.BYTES + 1;
     // Each half of the result takes four closing rounds, which are two steps on words of zero.
     for (int step = 0; step < words + 4; step++) {

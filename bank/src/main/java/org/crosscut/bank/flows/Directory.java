@@ -73,15 +73,25 @@ final class Directory {
   }
 
   private int read(int number) {
+    byte[] names = new byte[Snapshot.SHARDS * NamePage.MOST_BYTES];
     NamePage page = new NamePage(voters.namePage(number));
-    for (int place = 0; place < page.size(); place++) {
-      int end = page.read(place);
-      if (end == 0) continue;
-      int cell = cell(number * NamePage.ACCOUNTS + place);
-      bankNumbers[cell] = (byte) page.bank();
-      tags[cell] = Books.payerTag(page.bytes(), NamePage.NAME_FROM, end);
+    int[] starts = new int[Snapshot.SHARDS + 1];
+    // A line of all shards at a time.
+    for (int first = 0; first < page.size(); first += Snapshot.SHARDS) {
+      int count = Math.min(Snapshot.SHARDS, page.size() - first);
+      page.read(first, count, names, starts);
+      note(cell(number * NamePage.ACCOUNTS + first), count, names, starts);
     }
     return number;
+  }
+
+  private void note(int line, int count, byte[] names, int[] starts) {
+    for (int shard = 0, cell = line; shard < count; shard++, cell += lines) {
+      int from = starts[shard];
+      if (from == starts[shard + 1]) continue;
+      bankNumbers[cell] = names[from];
+      tags[cell] = Books.payerTag(names, from + NamePage.NAME_FROM, starts[shard + 1]);
+    }
   }
 
   /** By ascending number, those of the ids that are this bank's accounts. */

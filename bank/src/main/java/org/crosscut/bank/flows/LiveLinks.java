@@ -1,7 +1,7 @@
 package org.crosscut.bank.flows;
 
-import java.util.BitSet;
 import java.util.List;
+import org.crosscut.base.Indices;
 
 /**
  * The links of one list whose <em>weight</em> is known: both halves, less the cost of a link. They
@@ -28,7 +28,7 @@ final class LiveLinks {
     for (int word = 1; word < isLive.length; word++) {
       liveBefore[word] = liveBefore[word - 1] + Long.bitCount(isLive[word - 1]);
     }
-    this.links = BitSet.valueOf(isLive).stream().toArray();
+    this.links = Indices.of(isLive);
     this.weights = new byte[links.length];
     this.nearSides = new byte[links.length];
     for (int live = 0; live < links.length; live++)

@@ -8,6 +8,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.CutFiles;
+import org.crosscut.ledger.NamePage;
 import org.crosscut.ledger.ShardSource;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.site.engine.Rank;
@@ -62,7 +63,8 @@ final class VoterCalls implements Voters, AutoCloseable {
 
   @Override
   public byte[] namePage(int page) {
-    return read(page, request(VoterService.NAMES, page));
+    return NamePage.fetch(read(page, request(VoterService.NAMES, page).writeBoolean(true)))
+        .orElseGet(() -> read(page, request(VoterService.NAMES, page)));
   }
 
   @Override

@@ -25,6 +25,7 @@ import org.crosscut.site.node.Node;
  *            | request:bytes                 for sums
  *            | mark:bytes                    for a tail
  *            | most:varint                   for heads
+ *            | [1:u8]                        for names, if their file's place will do
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
  * </pre>
@@ -117,7 +118,10 @@ final class VoterService {
             Segments.write(new ByteWriter(), snapshot.heads(number, in.readVarInt())).toArray();
         case CUT_FILES -> isOwnRank ? snapshot.files() : new byte[0];
         case TAIL -> isOwnRank ? snapshot.tailSince(in.readBytes()) : new byte[0];
-        case NAMES -> snapshot.namePage(number);
+        case NAMES ->
+            isOwnRank && in.remaining() > 0
+                ? snapshot.accounts().pageOrPlace(number)
+                : snapshot.namePage(number);
         default -> throw new IllegalArgumentException("no read is of kind " + kind);
       };
     } catch (Unavailable e) {

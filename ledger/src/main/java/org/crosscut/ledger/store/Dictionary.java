@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -254,6 +255,11 @@ public final class Dictionary implements AutoCloseable {
   /** One page's records within the extent. */
   public PageImage image(int page, Extent among) {
     return read(() -> pages.image(page, among));
+  }
+
+  /** The same for another process, if a file has it. */
+  public Optional<StoredPage> stored(int page, Extent among) {
+    return read(() -> pages.stored(page, among));
   }
 
   /** Whether nothing is being written. */

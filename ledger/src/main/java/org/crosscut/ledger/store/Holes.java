@@ -56,6 +56,14 @@ final class Holes {
         || (number < cursor && (number >= end || pagesToFill.get(number >>> Page.RECORD_BITS)));
   }
 
+  /** By their places, a page's numbers below the end that are not {@linkplain #isTaken taken}. */
+  BitSet untaken(int page, int cursor) {
+    int first = page * Page.RECORDS;
+    BitSet places = free.get(first, first + Math.clamp(end - first, 0, Page.RECORDS));
+    if (pagesToFill.get(page)) places.clear(0, Math.max(0, cursor - first));
+    return places;
+  }
+
   /** The number that the next record gets. The cursor then stands just after it. */
   int next(int cursor) {
     int number = free.nextSetBit(cursor);

@@ -7,9 +7,11 @@ import static org.crosscut.ledger.store.BlockFile.LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
 
@@ -62,6 +64,21 @@ final class PageFile implements Page {
         out -> BlockFile.write(FORMAT, VERSION, parts.length, part -> parts[part], out));
   }
 
+  /** For a process that does not map it. */
+  static PageImage read(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return image(new BlockFile(FORMAT, VERSION, new FileBytes.Read(channel, channel.size())));
+    }
+  }
+
+  private static PageImage image(BlockFile blocks) {
+    return new PageImage(Packed.longs(blocks.block(0)), blocks.block(1));
+  }
+
+  Path file() {
+    return file;
+  }
+
   MemorySegment mapped() {
     return bytes;
   }
@@ -96,9 +113,7 @@ final class PageFile implements Page {
 
   @Override
   public PageImage image(int records) {
-    long[] all = Packed.longs(blocks.block(0));
-    return new PageImage(
-        records == all.length ? all : Arrays.copyOf(all, records), blocks.block(1));
+    return image(blocks).without(records, new BitSet());
   }
 
   @Override

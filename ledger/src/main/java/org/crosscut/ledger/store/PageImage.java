@@ -1,6 +1,7 @@
 package org.crosscut.ledger.store;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.crosscut.base.codec.Packed;
 
 /** The first records of a {@link Page}, laid out as they are stored. */
@@ -12,8 +13,20 @@ public record PageImage(long[] cells, byte[] stems) {
 
   /** Copies one record, and returns its length, which is 0 for a hole. */
   public int read(int place, byte[] into) {
+    return read(place, into, 0);
+  }
+
+  /** The same, from any place in the array. It returns where the record ends. */
+  public int read(int place, byte[] into, int at) {
     long cell = cells[place];
-    return cell == Page.HOLE ? 0 : copy(stems, (int) (cell >>> Page.STEM_SHIFT), cell, into);
+    return cell == Page.HOLE ? at : copy(stems, (int) (cell >>> Page.STEM_SHIFT), cell, into, at);
+  }
+
+  /** The first so many records, of which some become holes. It takes over the cells. */
+  PageImage without(int records, BitSet holes) {
+    long[] kept = records == cells.length ? cells : Arrays.copyOf(cells, records);
+    holes.stream().forEach(place -> kept[place] = Page.HOLE);
+    return new PageImage(kept, stems);
   }
 
   /** Visits the records in order, and passes over holes. */
@@ -28,29 +41,31 @@ public record PageImage(long[] cells, byte[] stems) {
   /** The record of a cell whose stem begins at {@code start}. */
   static byte[] record(byte[] stems, int start, long cell) {
     byte[] record = new byte[(stems[start + 1] & 0xff) + Long.BYTES];
-    return Arrays.copyOf(record, copy(stems, start, cell, record));
+    return Arrays.copyOf(record, copy(stems, start, cell, record, 0));
   }
 
-  /** Writes the record, and up to eight bytes beyond it, and returns its length. */
-  private static int copy(byte[] stems, int start, long cell, byte[] into) {
+  /** Writes the record, and up to eight bytes beyond it, and returns its end. */
+  private static int copy(byte[] stems, int start, long cell, byte[] into, int at) {
     int stemLength = stems[start] & 0xff;
     int length = stems[start + 1] & 0xff;
     int done = 0;
     do {
-      Packed.LONGS.set(into, done, (long) Packed.LONGS.get(stems, start + Page.STEM_HEAD + done));
+      Packed.LONGS.set(
+          into, at + done, (long) Packed.LONGS.get(stems, start + Page.STEM_HEAD + done));
       done += Long.BYTES;
     } while (done < stemLength);
-    int end = length;
+    int stemEnd = at + stemLength;
+    int end = at + length;
     long digits = cell;
-    if (end - stemLength >= Long.BYTES) {
+    if (end - stemEnd >= Long.BYTES) {
       end -= Long.BYTES;
       Packed.LONGS.set(into, end, eightDigits((int) digits));
       digits >>>= Integer.SIZE;
     }
-    for (; end > stemLength; digits >>>= Page.DIGIT_BITS) {
+    for (; end > stemEnd; digits >>>= Page.DIGIT_BITS) {
       into[--end] = (byte) ('0' + (digits & 0xf));
     }
-    return length;
+    return at + length;
   }
 
   /** Spreads each half byte to a byte of text. */

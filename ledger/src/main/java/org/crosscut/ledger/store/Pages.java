@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.base.codec.ByteReader;
@@ -50,19 +51,33 @@ final class Pages implements AutoCloseable {
 
   /** Likewise. Exactly the extent's records, however far the purge has got. */
   PageImage image(int at, Extent extent) {
-    boolean needsTombstones = isStale(at) && !extent.holes.withheld().isEmpty();
+    boolean needsTombstones = needsTombstones(at, extent);
     PageImage image = within(extent, at, pages[at]);
     return needsTombstones ? OpenPage.of(image, extent.holes).image(image.cells().length) : image;
   }
 
+  /** Likewise. Where another process finds that image, if a file has it. */
+  Optional<StoredPage> stored(int at, Extent extent) {
+    return !needsTombstones(at, extent) && pages[at] instanceof PageFile page
+        ? Optional.of(new StoredPage(page.file(), records(extent, at), holes(extent, at)))
+        : Optional.empty();
+  }
+
+  private boolean needsTombstones(int at, Extent extent) {
+    return isStale(at) && !extent.holes.withheld().isEmpty();
+  }
+
   private static PageImage within(Extent extent, int at, Page page) {
-    int first = at * Page.RECORDS;
-    PageImage image = page.image(Math.min(Page.RECORDS, extent.size() - first));
-    long[] cells = image.cells();
-    for (int place = Math.min(cells.length, extent.holes.end() - first) - 1; place >= 0; place--) {
-      if (!extent.has(first + place)) cells[place] = Page.HOLE;
-    }
-    return image;
+    int records = records(extent, at);
+    return page.image(records).without(records, holes(extent, at));
+  }
+
+  private static int records(Extent extent, int at) {
+    return Math.min(Page.RECORDS, extent.size() - at * Page.RECORDS);
+  }
+
+  private static BitSet holes(Extent extent, int at) {
+    return extent.holes.untaken(at, extent.cursor()).get(0, records(extent, at));
   }
 
   /** For the thread that adds, as one of the readers. */

@@ -56,6 +56,21 @@ public final class Totals {
 
   /** Takes the cursor's next keys, and returns how many places they fill; 0 at its end. */
   public int next(Sums sums) {
+    take(sums);
+    addRepeats();
+    return size;
+  }
+
+  /**
+   * The same, if only the signs matter. A key whose sums are all positive may have several places.
+   */
+  public int nextSigns(Sums sums) {
+    take(sums);
+    if (nextNotPositive(0) < size) addRepeats();
+    return size;
+  }
+
+  private void take(Sums sums) {
     clear();
     // Another voter may take over, and have dropped keys that cancel.
     while (size == 0 && !sums.isFinished()) {
@@ -64,8 +79,6 @@ public final class Totals {
     }
     if (size > USUAL_SUMS) majors = Math.max(2, majors / 2);
     if (size < USUAL_SUMS / 3) majors = Math.min(MOST_MAJORS, 2 * majors);
-    addRepeats();
-    return size;
   }
 
   /** Removes the totals that are not positive, after showing their places. Returns the rest. */

@@ -116,6 +116,14 @@ class DictionaryTest {
               paged.put(new String(bytes, from, to - from, ISO_8859_1), first + at));
     }
     assertEquals(live, paged);
+    var _ = restore();
+    for (int page = 0; page * Page.RECORDS < dictionary.extent().size(); page++) {
+      byte[] place = dictionary.stored(page, dictionary.extent()).orElseThrow().encode();
+      PageImage read = StoredPage.read(new ByteReader(place)).image();
+      PageImage served = dictionary.image(page, dictionary.extent());
+      assertArrayEquals(served.cells(), read.cells());
+      assertArrayEquals(served.stems(), read.stems());
+    }
     assertTrue(dictionary.extent().size() <= most * 8L / 7);
 
     dictionary.sweep(new BitSet(), new BitSet());

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
@@ -254,9 +255,11 @@ class FormatsTest {
 
       byte[] plain = new byte[rows];
       IntStream.range(0, rows).forEach(row -> plain[row] = (byte) small[row]);
-      byte[] classes = new GhostClasses(9, plain).encode();
-      assertArrayEquals(plain, GhostClasses.decode(classes, rows).classes());
-      assertTruncationRefused(classes, bytes -> GhostClasses.decode(bytes, rows));
+      for (int level : new int[] {Levels.FOURTH - 1, Levels.FOURTH}) {
+        byte[] classes = new GhostClasses(9, plain).encode(level);
+        assertArrayEquals(plain, GhostClasses.decode(classes, rows).classes());
+        assertTruncationRefused(classes, bytes -> GhostClasses.decode(bytes, rows));
+      }
 
       int[] read = new int[rows];
       byte[] ghosts = GhostLabels.encode(limit, labels, 0, rows);

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.KeyedHash;
+import org.crosscut.bank.align.KeyedHashes;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.ledger.NamePage;
 import org.crosscut.protocol.RoundSpec;
 
@@ -36,24 +38,14 @@ final class Directory {
   void read(RoundSpec spec, List<Greeting> greetings, Voters voters) {
     int[] placeOfNumber = placesOfNumbers(spec);
     KeyedHash[] hashers = greetings.stream().map(Greeting::hasher).toArray(KeyedHash[]::new);
+    Pool<KeyedHashes> scratch = new Pool<>(() -> new KeyedHashes(hashers, placeOfNumber));
     var _ =
         Parallel.mapWithWaits(
             NamePage.count(holder.length),
             page -> {
               NamePage names = new NamePage(voters.namePage(page));
-              hashPage(names, page * NamePage.ACCOUNTS, placeOfNumber, hashers);
+              scratch.use(some -> some.hash(names, holder, hash, check, page * NamePage.ACCOUNTS));
               return page;
             });
-  }
-
-  private void hashPage(NamePage names, int firstId, int[] placeOfNumber, KeyedHash[] hashers) {
-    for (int at = 0, size = names.size(); at < size; at++) {
-      int end = names.read(at);
-      int place = end == 0 ? -1 : placeOfNumber[names.bank()];
-      holder[firstId + at] = (short) place;
-      if (place >= 0) {
-        hashers[place].hash(names.bytes(), NamePage.NAME_FROM, end, hash, check, firstId + at);
-      }
-    }
   }
 }

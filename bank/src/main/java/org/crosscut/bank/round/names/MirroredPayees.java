@@ -1,12 +1,10 @@
 package org.crosscut.bank.round.names;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
-import org.crosscut.graph.Tables;
 import org.crosscut.ledger.ShardReader;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
@@ -40,19 +38,13 @@ record MirroredPayees(Voters voters, RoundSpec spec, int[] own, int accounts) {
         spec.hub(),
         peer -> {
           long[] isPaid = new long[Math.ceilDiv(own.length, Long.SIZE)];
-          int count = 0;
+
           for (int[][] shard : shards) {
             for (int place : shard[peer]) isPaid[place >>> 6] |= 1L << place;
-            count += shard[peer].length;
+
             shard[peer] = new int[0];
           }
-          int[] places = new int[count];
-          for (int word = 0, next = 0; word < isPaid.length; word++) {
-            for (long bits = isPaid[word]; bits != 0; bits &= bits - 1) {
-              places[next++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-          }
-          return places;
+          return Indices.of(isPaid);
         });
   }
 
@@ -63,18 +55,23 @@ record MirroredPayees(Voters voters, RoundSpec spec, int[] own, int accounts) {
 
   /** By peer, the places of one shard. */
   private int[][] read(ShardReader reader, int shard, int[] placeOf) {
-    IntArrayList[] lines =
-        Stream.generate(IntArrayList::new).limit(spec.hub()).toArray(IntArrayList[]::new);
     int first = firstOf(shard);
-    int[] placeOfNumber = Directory.placesOfNumbers(spec);
+    int words = Math.ceilDiv(firstOf(shard + 1) - first, Long.SIZE);
+    long[][] linesByNumber = new long[1 << Byte.SIZE][];
     reader.forEachMirrored(
         voters.mirrors(shard),
         (number, id) -> {
-          if (placeOfNumber[number] >= 0)
-            lines[placeOfNumber[number]].add(first + id / Snapshot.SHARDS);
+          if (linesByNumber[number] == null) linesByNumber[number] = new long[words];
+          int line = id / Snapshot.SHARDS;
+          linesByNumber[number][line >>> 6] |= 1L << line;
         });
-    return Stream.of(lines)
-        .map(its -> Tables.select(placeOf, its.toIntArray()))
-        .toArray(int[][]::new);
+    int[][] places = new int[spec.hub()][];
+    for (int peer = 0; peer < places.length; peer++) {
+      long[] lines = linesByNumber[spec.numberOf(peer)];
+      int[] its = lines == null ? new int[0] : Indices.of(lines);
+      for (int i = 0; i < its.length; i++) its[i] = placeOf[first + its[i]];
+      places[peer] = its;
+    }
+    return places;
   }
 }

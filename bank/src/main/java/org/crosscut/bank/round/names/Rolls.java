@@ -6,8 +6,9 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.align.Roll;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.base.Counts;
-import org.crosscut.base.HashOrder;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.ledger.Names;
 
 /**
@@ -68,7 +69,10 @@ final class Rolls {
       ends[bin] = Counts.toStartsInPlace(next, bin, starts[bin]);
     }
     Parallel.forRange(accounts, grain, (from, to) -> deal(all, from, to, next[from / grain]));
-    Parallel.forEach(bankOfBin.length, bin -> sort(bankOfBin[bin], starts[bin], ends[bin]));
+    Pool<Sorter> sorters = new Pool<>(Sorter::new);
+    Parallel.forEach(
+        bankOfBin.length,
+        bin -> sorters.use(its -> its.sort(bankOfBin[bin], starts[bin], ends[bin])));
   }
 
   /** How many each bank has, by one more than its place. */
@@ -101,22 +105,82 @@ final class Rolls {
     }
   }
 
-  private void sort(int bank, int from, int to) {
-    long[] hash = Arrays.copyOfRange(hashes[bank], from, to);
-    int[] check = checks[bank];
-    long[] alongRange = new long[hash.length];
-    for (int i = 0; i < hash.length; i++) alongRange[i] = hash[i] * bins[bank];
-    int[] order =
-        HashOrder.sort(alongRange, (a, b) -> Integer.compare(check[from + a], check[from + b]));
-    long[] sorted = hashes[bank];
-    for (int i = 0; i < order.length; i++) sorted[from + i] = hash[order[i]];
-    permute(check, from, order);
-    permute(ids[bank], from, order);
-  }
+  /** Deals a bin into cells, most of which get one account or none, and then orders each. */
+  private final class Sorter {
+    private int[] next = {};
+    private int[] cells = {};
+    private long[] hash = {};
+    private long[] rest = {};
 
-  private static void permute(int[] values, int from, int[] order) {
-    int[] before = Arrays.copyOfRange(values, from, from + order.length);
-    for (int i = 0; i < order.length; i++) values[from + i] = before[order[i]];
+    void sort(int bank, int from, int to) {
+      int size = to - from;
+      if (cells.length < size) {
+        cells = new int[size + size / 8];
+        hash = new long[cells.length];
+        rest = new long[cells.length];
+        next = new int[2 * cells.length];
+      }
+      count(size, hashes[bank], from, bins[bank]);
+      deal(size, hashes[bank], checks[bank], ids[bank], from);
+      finish(size, hash, rest);
+      System.arraycopy(hash, 0, hashes[bank], from, size);
+      split(size, rest, checks[bank], ids[bank], from);
+    }
+
+    private void count(int size, long[] all, int from, long itsBins) {
+      int[] cell = cells;
+      int[] counts = next;
+      long width = counts.length;
+      Arrays.fill(counts, 0);
+      Hoist.arrays(all, cell, counts);
+      for (int i = 0; i < size; i++) {
+        cell[i] = (int) Math.unsignedMultiplyHigh(all[from + i] * itsBins, width);
+      }
+      for (int i = 0; i < size; i++) counts[cell[i]]++;
+      Counts.toStartsInPlace(counts);
+    }
+
+    private void deal(int size, long[] all, int[] check, int[] id, int from) {
+      int[] cell = cells;
+      int[] places = next;
+      long[] dealt = hash;
+      long[] dealtRest = rest;
+      Hoist.arrays(all, check, id, cell, places);
+      Hoist.arrays(dealt, dealtRest);
+      for (int i = 0; i < size; i++) {
+        int place = places[cell[i]]++;
+        dealt[place] = all[from + i];
+        dealtRest[place] = (long) check[from + i] << Integer.SIZE | id[from + i];
+      }
+    }
+
+    /** No one can aim for a cell without the key, so insertion has little to do. */
+    private static void finish(int size, long[] hash, long[] rest) {
+      Hoist.arrays(hash, rest);
+      for (int i = 1; i < size; i++) {
+        long key = hash[i];
+        if (Long.compareUnsigned(hash[i - 1], key) < 0) continue;
+        long its = rest[i];
+        int place = i;
+        for (;
+            place > 0
+                && (hash[place - 1] == key
+                    ? rest[place - 1] > its
+                    : Long.compareUnsigned(hash[place - 1], key) > 0);
+            place--) {
+          hash[place] = hash[place - 1];
+          rest[place] = rest[place - 1];
+        }
+        hash[place] = key;
+        rest[place] = its;
+      }
+    }
+
+    private static void split(int size, long[] rest, int[] check, int[] id, int from) {
+      Hoist.arrays(rest, check, id);
+      for (int i = 0; i < size; i++) check[from + i] = (int) (rest[i] >> Integer.SIZE);
+      for (int i = 0; i < size; i++) id[from + i] = (int) rest[i];
+    }
   }
 
   /** Those whose ids are in the set. It uses the roll up. */

@@ -27,7 +27,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles)
           byte[] codes = new byte[piece.size()];
           int[] ghosts = post.ghosts(piece);
           for (int i = 0; i < codes.length; i++) codes[i] = byVertex[ghosts[i]];
-          return new GhostClasses(post.cut(), codes).encode();
+          return new GhostClasses(post.cut(), codes).encode(post.spec().level());
         });
     byte[][] byPeer = new byte[banks][];
     Arrays.setAll(byPeer, peer -> new byte[paid(peer).length]);
@@ -49,7 +49,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles)
           int[] rows = post.map().paidSlots(piece.site());
           byte[] classes = new byte[piece.size()];
           for (int i = 0; i < classes.length; i++) classes[i] = byRow[rows[piece.from() + i]];
-          return new GhostClasses(post.cut(), classes).encode();
+          return new GhostClasses(post.cut(), classes).encode(post.spec().level());
         });
     // Even the slowest bank now waits for a trip, and the link to the hub is idle.
     Uploading.sendRoster(post, tiles);
