@@ -13,6 +13,9 @@ import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Bundles;
+import org.crosscut.protocol.wire.PageBundles.Place;
 
 /**
  * Aligns a bank with all its peers at once, on one thread and the pool's.
@@ -24,7 +27,12 @@ import org.crosscut.protocol.Courier;
  * @param rolls by bank, the ghosts there; for this bank, all its accounts in the dictionary
  */
 public record Aligner(
-    Courier courier, int bank, KeyedHash hasher, List<Roll> rolls, NameSource names) {
+    RoundSpec spec,
+    Courier courier,
+    int bank,
+    KeyedHash hasher,
+    List<Roll> rolls,
+    NameSource names) {
   private static final String OFFER = "align/offer";
   private static final int BYTES_HEARD_AT_ONCE = 1 << 20;
 
@@ -131,21 +139,16 @@ public record Aligner(
 
   /** Returns those that expect a reply. */
   private List<PayeeSide> ask(int step, List<PayeeSide> payees) {
-    for (PayeeSide payee : payees) {
-      courier.send(
-          payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
-    }
+    bundles(Request.topic(step))
+        .send(ofPayees(payees), _ -> true, i -> payees.get(i).request().encode());
+
     return payees.stream().filter(payee -> !(payee.request() instanceof Request.Done)).toList();
   }
 
   /** Returns those that will be asked again. */
   private List<PayerSide> answer(int step, List<PayerSide> payers) {
-    List<byte[]> arrived =
-        courier.receiveAll(
-            payers.stream()
-                .map(payer ->
-                    new Courier.From(payer.peer(), Request.topic(step, payer.slice().number())))
-                .toList());
+    List<byte[]> arrived = bundles(Request.topic(step)).receive(ofPayers(payers));
+
     List<PayerSide> asked = new ArrayList<>();
     List<Request> requests = new ArrayList<>();
     for (int i = 0; i < payers.size(); i++) {
@@ -162,11 +165,20 @@ public record Aligner(
           Parallel.map(
               asked.size(), i -> asked.get(i).answer(requests.get(i), () -> named.read(i).names()));
     }
-    for (int i = 0; i < asked.size(); i++) {
-      PayerSide payer = asked.get(i);
-      courier.send(payer.peer(), Request.replyTopic(step, payer.slice().number()), replies.get(i));
-    }
+    bundles(Request.replyTopic(step)).send(ofPayers(asked), _ -> true, replies::get);
     return asked;
+  }
+
+  private Bundles bundles(String topic) {
+    return new Bundles(spec, courier, topic, Integer.MAX_VALUE);
+  }
+
+  private static List<Place> ofPayees(List<PayeeSide> sides) {
+    return sides.stream().map(side -> new Place(side.peer(), side.slice().number())).toList();
+  }
+
+  private static List<Place> ofPayers(List<PayerSide> sides) {
+    return sides.stream().map(side -> new Place(side.peer(), side.slice().number())).toList();
   }
 
   /** A bin for each answer. */
@@ -204,11 +216,15 @@ public record Aligner(
   /** Returns for how many of the first sides. The heap then does not follow the ids' length. */
   private int hearSome(int step, List<PayeeSide> sides) {
     List<byte[]> replies = new ArrayList<>();
+    List<Place> places = ofPayees(sides);
     for (long bytes = 0; bytes < BYTES_HEARD_AT_ONCE && replies.size() < sides.size(); ) {
-      PayeeSide side = sides.get(replies.size());
-      replies.add(courier.receive(side.peer(), Request.replyTopic(step, side.slice().number())));
-      bytes += replies.getLast().length;
+      List<byte[]> some =
+          bundles(Request.replyTopic(step))
+              .receiveSome(places.subList(replies.size(), places.size()));
+      replies.addAll(some);
+      bytes += some.stream().mapToLong(reply -> reply.length).sum();
     }
+
     Parallel.forEach(replies.size(), i -> sides.get(i).hear(replies.get(i)));
     return replies.size();
   }

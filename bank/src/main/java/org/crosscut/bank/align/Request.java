@@ -47,12 +47,12 @@ sealed interface Request {
   /** Asks for the whole set by name. */
   record ForAllNames() implements Request {}
 
-  static String topic(int step, int slice) {
-    return "align/request" + step + "/" + slice;
+  static String topic(int step) {
+    return "align/request" + step;
   }
 
-  static String replyTopic(int step, int slice) {
-    return "align/reply" + step + "/" + slice;
+  static String replyTopic(int step) {
+    return "align/reply" + step;
   }
 
   default byte[] encode() {

@@ -132,7 +132,8 @@ class AlignmentTest {
       assertEquals(
           List.of("0>2"),
           board.messages().stream()
-              .filter(m -> m.topic().equals("align/request0/1"))
+              // A bundle of several requests is that long, and one alone is not.
+              .filter(m -> m.topic().equals("align/request0/0") && m.body().length >= 20)
               .map(m -> m.from() + ">" + m.to())
               .toList());
       assertTrue(

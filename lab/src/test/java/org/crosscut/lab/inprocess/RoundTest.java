@@ -33,6 +33,7 @@ import org.crosscut.node.inprocess.Switchboard.Message;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.wire.PageBundles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -64,9 +65,15 @@ class RoundTest extends Rounds {
     Result result =
         new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, site -> 5 - site);
     assertTableIsTrue(data, result);
-    List<String> topics = links.messages().stream().map(Message::topic).toList();
-    assertTrue(topics.containsAll(List.of("align/request0/2", "label-changes/1")));
-    assertTrue(topics.contains("ghost-classes/1"));
+    for (String topic : List.of("align/request0/0", "ghost-classes/0", "label-changes/0")) {
+      assertTrue(
+          links.messages().stream()
+              .filter(m -> m.topic().equals(topic) && m.from() + m.to() == 1)
+              .anyMatch(
+                  m -> PageBundles.decode(m.body()).size() > (topic.startsWith("align") ? 2 : 1)),
+          topic);
+    }
+
     assertEquals(5, result.banks().getFirst().labelTable().size());
   }
 

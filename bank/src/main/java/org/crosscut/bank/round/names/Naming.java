@@ -118,7 +118,7 @@ public final class Naming implements AutoCloseable {
     BitSet inShare = Indices.setWhere(own.length, place -> Bits.has(live, own[place]));
     long ghosts = rolls.stream().mapToLong(Roll::size).sum() - own.length;
     ShareMemory memory = new ShareMemory(brief.accounts(), inShare.cardinality(), ghosts, 0);
-    return new Aligner(courier, bank, brief.greeting().hasher(), rolls, names)
+    return new Aligner(spec, courier, bank, brief.greeting().hasher(), rolls, names)
         .run(
             inShare,
             mirrored,

@@ -15,10 +15,10 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Bundles;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.PageBundles;
-import org.crosscut.protocol.wire.Topics;
 
 /**
  * One rank's way to the other sites after alignment. A list travels in pieces. The ranks take turns
@@ -28,6 +28,8 @@ import org.crosscut.protocol.wire.Topics;
  * @param naming may wait for the speaker at first
  */
 public record Post(RoundSpec spec, int bank, Team team, Courier courier, Supplier<RowMap> naming) {
+
+  private static final int PIECES_A_BUNDLE = 16;
 
   /**
    * One message's stretch of a list: of the rows, of a peer's ghosts here, or of the ghosts there.
@@ -157,25 +159,21 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, Supplie
 
   /** Sends this rank's turns of the pieces. They are coded on several threads. */
   void send(List<Piece> pieces, String topic, Function<Piece, byte[]> encode) {
-    List<Piece> own =
-        pieces.stream()
-            .filter(piece -> (piece.site + piece.number) % team.size() == team.rank())
-            .toList();
-    Parallel.forEach(
-        own.size(),
-        i -> {
-          Piece piece = own.get(i);
-          courier.send(piece.site, Topics.piece(topic, piece.number), encode.apply(piece));
-        });
+    bundles(topic)
+        .send(
+            places(pieces),
+            turn -> turn % team.size() == team.rank(),
+            i -> encode.apply(pieces.get(i)));
+  }
+
+  private Bundles bundles(String topic) {
+    return new Bundles(spec, courier, topic, PIECES_A_BUNDLE);
   }
 
   /** Waits for a message about each piece. The result is in their order. */
   Map<Piece, byte[]> await(List<Piece> pieces, String topic) {
-    List<byte[]> bodies =
-        courier.receiveAll(
-            pieces.stream()
-                .map(piece -> new Courier.From(piece.site, Topics.piece(topic, piece.number)))
-                .toList());
+    List<byte[]> bodies = bundles(topic).receive(places(pieces));
+
     Map<Piece, byte[]> arrived = new LinkedHashMap<>();
     for (int i = 0; i < pieces.size(); i++) arrived.put(pieces.get(i), bodies.get(i));
     return arrived;
