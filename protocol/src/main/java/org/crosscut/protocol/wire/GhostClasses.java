@@ -44,8 +44,8 @@ public record GhostClasses(long cut, byte[] classes) {
     }
     long[] column = new long[classes.length];
     for (int i = 0; i < column.length; i++) {
-      int change = (classes[i] & 0xff) - usual;
-      column[i] = change << 1 ^ change >> 31;
+      long change = (classes[i] & 0xff) - usual;
+      column[i] = change << 1 ^ change >> 63;
     }
     SymbolColumn.write(column, column.length, fields);
     return Envelope.seal(TOPIC, 3, fields.toArray());
