@@ -263,3 +263,14 @@ Meanwhile 480 traces of five hops were started, three a second, from the hub's s
 That includes the client's own round trips, and its polling every 0.2 s. Each leader's node grew from 2.8 to about 8 GiB of resident memory. Available memory hardly fell, so that is probably mapped files.
 
 **Between rounds each hub voter keeps 3.5 GB of disk**, in deleted temporary files that its engine still maps. That did not grow over four rounds, and `du` does not show it.
+
+## The questions for the fifth table
+
+The hub now works under the uploads, banks send their first pairs sooner, slow machines are replaced within a round, and groups follow it. On the same machines, graph and links:
+
+1. Do three later rounds in a row keep 120 s and 6,000 CPU s, and where is the bottleneck now?
+2. What does a killed, paused, slowed or slow-disked range, bank leader, hub follower or hub leader cost, early and late? The bound is 60 s, with acknowledgments back within 3 s.
+3. What does a round take with 1% loss under CUBIC, and what do the groups take and send?
+4. On twelve more machines, what gives way first in [the month](the-month.md), at up to a quarter of its size, and is `plan` right about it?
+
+Only such a cluster has the real sizes, memory and disks at both ends of the links.
