@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.util.function.IntFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ public final class Tail {
   private final Mark mark;
   private final int end;
   private final BitSet seen;
-  private final Path folder;
+  private final IntFunction<byte[]> stored;
   private final Path aside;
   private final int partsAside;
 
@@ -64,15 +65,33 @@ public final class Tail {
    * @param aside the folder that {@link #setAside} filled for the same mark
    */
   public Tail(byte[] list, Path aside) {
-    ByteReader in = Envelope.read(LIST, 1, list);
-    mark = Mark.read(in);
-    end = in.readVarInt();
-    seen = BitSet.valueOf(in.readBytes());
-    folder = Path.of(in.readString());
+    this(list, aside, number -> file(list, number));
+  }
+
+  /** For a reader on another machine. {@code stored} gives what {@link #file} does at the voter. */
+  public Tail(byte[] list, Path aside, IntFunction<byte[]> stored) {
+    Listing listing = Listing.of(list);
+    mark = listing.mark;
+    end = listing.end;
+    seen = listing.seen;
+    this.stored = stored;
     this.aside = aside;
     ByteReader note = Envelope.read(ASIDE, 1, bytesOf(aside.resolve(ASIDE_FILE)));
     if (!Mark.read(note).equals(mark)) throw new FormatException(aside + " is of another moment");
     partsAside = note.readVarInt();
+  }
+
+  private record Listing(Mark mark, int end, BitSet seen, Path folder) {
+    static Listing of(byte[] list) {
+      ByteReader in = Envelope.read(LIST, 1, list);
+      return new Listing(
+          Mark.read(in), in.readVarInt(), BitSet.valueOf(in.readBytes()), Path.of(in.readString()));
+    }
+  }
+
+  /** One of the numbered files of a list that this machine's voter has made. */
+  public static byte[] file(byte[] list, int number) {
+    return bytesOf(Parts.file(Listing.of(list).folder, number));
   }
 
   /**
@@ -130,11 +149,11 @@ public final class Tail {
   public void read(int part, Visitor visitor) {
     boolean isAside = part < partsAside;
     int number = isAside ? part : mark.part() + part - partsAside;
-    Path file = Parts.file(isAside ? aside : folder, number);
-    ByteReader in = Envelope.read(PART, 1, bytesOf(file));
+    byte[] file = isAside ? bytesOf(Parts.file(aside, number)) : stored.apply(number);
+    ByteReader in = Envelope.read(PART, 1, file);
     if (in.readLong() != (isAside ? ownerOfAside(mark) : mark.tail())
         || in.readVarInt() != number) {
-      throw new FormatException(file + " is not the part that it is named for");
+      throw new FormatException("part " + number + " of a tail is not the one that it is named for");
     }
     for (Decimal sum = new Decimal(); in.remaining() > 0; ) {
       int bin = in.readVarInt();

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where an engine's process begins: {@code EngineMain [BANK [STANDING]]}. Only a bank's voter has
- * that folder.
+ * Where an engine's process begins: {@code EngineMain [BANK STANDING IS_VOTER]}.
  */
 public final class EngineMain {
   private EngineMain() {}
@@ -29,10 +28,7 @@ public final class EngineMain {
     offerToDieFirst();
     try {
       Ranks.serve(
-          new Program(
-              arguments.length == 0 ? null : arguments[0],
-              arguments.length < 2 ? null : Path.of(arguments[1]),
-              new Workshop()));
+new Program(arguments.length == 0 ? null : new Bank(arguments[0], Path.of(arguments[1]), Boolean.parseBoolean(arguments[2])), new Workshop()));
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);
@@ -49,13 +45,14 @@ public final class EngineMain {
     }
   }
 
-  private record Program(@Nullable String bank, @Nullable Path standing, Workshop groups)
-      implements Ranks.Program {
+private record Bank(String name, Path standing, boolean isVoter) {}
+
+  private record Program(@Nullable Bank bank, Workshop groups) implements Ranks.Program {
     @Override
     public Computation begin(RoundSpec spec) {
       return bank == null
           ? HubNode.computation(spec, groups)
-          : BankNode.computation(spec, spec.banks().indexOf(bank), standing);
+          : BankNode.computation(spec, spec.banks().indexOf(bank.name), bank.standing, bank.isVoter);
     }
 
     @Override

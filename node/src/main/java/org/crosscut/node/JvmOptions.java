@@ -117,8 +117,8 @@ public final class JvmOptions {
         List.of("-cp", System.getProperty("java.class.path"), EngineMain.class.getName()));
     if (config.hub().isEmpty()) {
       command.add(config.site());
-      if (config.self().voter())
-        command.add(Path.of(config.data(), BankNode.STANDING_FOLDER).toString());
+      command.add(Path.of(config.data(), BankNode.STANDING_FOLDER).toString());
+ command.add(Boolean.toString(config.self().voter()));
     }
     return new Engine.Launch(command, heapMib << 20, scratch);
   }

@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.bank.standing.Copy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a node of a bank. */
 public final class BankNode {
-  /** In a voter's data folder, for what it has prepared. It may be deleted at any time. */
+  /** In a node's data folder, for what it has prepared or copied. It may be deleted at any time. */
   public static final String STANDING_FOLDER = "standing";
 
   private static final long LARGE_ROWS = 400_000;
@@ -73,7 +74,9 @@ public final class BankNode {
           new ServedClusterings(voter, kept -> flowFiles.of(kept).watchedFlows());
       Api api = new Api(voter, servedClusterings);
       StatusRoutes.add(api, voter);
-      new Preparer(voter, ledger, role::entry, service.ofPins()).start(api.metrics());
+      Preparer preparer = new Preparer(voter, ledger, role::entry, service.ofPins());
+ preparer.start(api.metrics());
+ role.countDistrictsBy(preparer::districts);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
       Decisions decisions = new Decisions(voter, role.desk());
       CaseRoutes cases =
@@ -100,7 +103,9 @@ public final class BankNode {
       role.serveTraces(api, voter);
       Collector.start(voter, role::entry);
       api.start();
-    }
+ } else {
+ new Copier(node).start();
+ }
     return node;
   }
 
@@ -131,15 +136,15 @@ public final class BankNode {
     return Origin.keysIn(data.resolve("origin")).contains(WatermarkSeal.keyOf(secret));
   }
 
-  /** The program of every rank. {@code standing} is a voter's {@link #STANDING_FOLDER}. */
-  public static Computation computation(RoundSpec spec, int bank, @Nullable Path standing) {
+  /** The program of every rank. {@code standing} is its node's {@link #STANDING_FOLDER}. */
+  public static Computation computation(RoundSpec spec, int bank, Path standing, boolean isVoter) {
     return rank -> {
       // A leader of release 0.6 may seat more than one.
       if (rank.part() == Part.WHOLE && rank.team().rank() > 0) return new byte[0];
       Brief brief = Json.read(rank.brief(), Brief.class);
       try (VoterCalls voters = new VoterCalls(rank.voters(), spec.round())) {
         BankRound round = new BankRound(spec, bank, brief, rank.courier(), voters, rank.progress());
-        Standing folder = standing == null ? null : new Standing(standing, voters::tailSince);
+        Standing folder = isVoter ? Standing.atVoter(standing, voters::tailSince) : new Standing(standing, new Copy(voters::askOffers));
         return switch (rank.part()) {
           case WHOLE -> round.runAlone(folder).encode();
           case SPEAKER -> round.speak().encode();

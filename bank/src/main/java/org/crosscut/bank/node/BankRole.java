@@ -81,6 +81,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final Desk desk = new Desk(pins);
   private @Nullable Briefed briefed;
   private volatile IntSupplier windowDays = () -> 0;
+  private volatile IntSupplier districts = () -> 0;
 
   private record Briefed(AttemptId attempt, Brief brief) {}
 
@@ -284,6 +285,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     marks.start(voter);
     aftermath(voter).start();
     upgrade.start(voter, this::entry);
+  }
+
+  /** Those of the logged layout, or 0. */
+  void countDistrictsBy(IntSupplier count) {
+    districts = count;
   }
 
   Senders senders(Voter<BankState, ?, ?> voter) {

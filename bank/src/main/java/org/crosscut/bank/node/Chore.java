@@ -19,7 +19,8 @@ import org.crosscut.site.engine.Rank;
  * One piece of work for later rounds, as a voter's {@link Preparer} gives it to its engine.
  *
  * @param pin the {@link Pin#number}
- * @param layout the files of the one on which to prepare the district; or none, to make one
+ * @param layout the files of the one on which to prepare a half; or none, to make one
+ * @param number of that half, or of the workers that the new layout is for
  * @param folder the {@link Standing} one, or an empty one for the new layout's numbered files
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -30,7 +31,7 @@ record Chore(
     LedgerSource.Bank bank,
     Weighting weights,
     List<String> layout,
-    int district,
+    int number,
     String folder) {
   /** In the engine. Half of the cores are left to the log. Returns whether it could be done. */
   boolean run(Rank.Voters own) {
@@ -50,7 +51,7 @@ record Chore(
   }
 
   private boolean layOut(LedgerSource source) throws IOException {
-    List<byte[]> files = Layout.make(source, Layout.USUAL_DISTRICTS).encode();
+    List<byte[]> files = Layout.make(source, number).encode();
     for (int file = 0; file < files.size(); file++) {
       Files.write(Path.of(folder, Integer.toString(file)), files.get(file));
     }
@@ -61,9 +62,9 @@ record Chore(
       throws IOException {
     Layout known = Layout.decode(layout, settled::file);
     if (!hasLeaving)
-      return Standing.prepare(Path.of(folder), known, district, mark, source).isPresent();
+      return Standing.prepare(Path.of(folder), known, number, mark, source).isPresent();
     try (VoterCalls leaving = new VoterCalls(own, pin - 1)) {
-      return Standing.prepare(Path.of(folder), known, district, mark, source, leaving).isPresent();
+      return Standing.prepare(Path.of(folder), known, number, mark, source, leaving).isPresent();
     }
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Standing} districts at one voter, as its node sees them. */
 final class Districts {
-  private static final int MOST = 2;
+  
 
   /** A district that a round could fold now. */
   record Ready(Standing.Prepared prepared, long postings, long sinceMillis) {}
@@ -27,7 +27,7 @@ final class Districts {
   private final Path folder;
   private final Ledger ledger;
   private final IntSupplier windowDays;
-  private final long[] preparedMillis = new long[MOST];
+  private final long[] preparedMillis = new long[Standing.HALVES];
 
   Districts(Path folder, Ledger ledger, IntSupplier windowDays) {
     this.folder = folder;
@@ -43,24 +43,24 @@ final class Districts {
   Map<Integer, Ready> tidy(@Nullable Layout layout) throws IOException {
     Map<Integer, Ready> ready = new TreeMap<>();
     if (Files.notExists(folder)) return ready;
-    for (int district = 0; district < MOST; district++) {
-      Standing.Prepared found = Standing.describe(folder, district).orElse(null);
+    for (int half = 0; half < Standing.HALVES; half++) {
+      Standing.Prepared found = Standing.describe(folder, half).orElse(null);
       OptionalLong postings =
           found == null || layout == null || found.layout() != layout.name()
               ? OptionalLong.empty()
               : ledger.postingsSince(found.mark(), windowDays.getAsInt());
       if (found != null && postings.isPresent() && hasRoom(0)) {
-        ready.put(district, new Ready(found, postings.getAsLong(), preparedMillis[district]));
+        ready.put(half, new Ready(found, postings.getAsLong(), preparedMillis[half]));
       } else {
-        Standing.drop(folder, district);
+        Standing.drop(folder, half);
       }
     }
     return ready;
   }
 
   /** Is told once a district is whole. */
-  void prepared(int district, Layout layout, long nowMillis) throws IOException {
-    preparedMillis[district] = nowMillis;
+  void prepared(int half, Layout layout, long nowMillis) throws IOException {
+    preparedMillis[half] = nowMillis;
     tidy(layout).values().stream()
         .min(Comparator.comparingLong(Ready::sinceMillis))
         .ifPresent(oldest -> ledger.dropTailBefore(oldest.prepared.mark()));
@@ -68,7 +68,7 @@ final class Districts {
 
   /** The other district serves only if its range is lost, so it must leave room for both. */
   boolean hasRoomToPrepare(Layout layout, boolean isOwn) {
-    long pairs = layout.pairs() / layout.districts();
+    long pairs = layout.pairs() / Math.min(Standing.HALVES, layout.districts());
     return hasRoom(pairs * STANDING_BYTES + (isOwn ? pairs : layout.pairs()) * ROUND_BYTES);
   }
 

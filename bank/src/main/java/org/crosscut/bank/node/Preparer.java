@@ -74,7 +74,7 @@ final class Preparer {
   private BankEvent.@Nullable LaidOut logged;
   private boolean isOutgrown;
   private long warmedAfterRound = -1;
-  private volatile int wanted;
+  private volatile int inLayout;
   private volatile Map<Integer, Districts.Ready> ready = Map.of();
   private volatile String activity = "";
   private volatile String hindrance = "";
@@ -99,11 +99,11 @@ final class Preparer {
     metrics.gauge(
         "layout_districts",
         "The districts of the bank's layout, or 0 if each round makes its own.",
-        () -> Optional.of(wanted));
+        () -> Optional.of(inLayout));
     metrics.gauge(
         "standing_districts",
         "The districts that a round could fold at this voter, without reading the ledger.",
-        () -> Optional.of(ready.size()));
+        () -> Optional.of(readyDistricts()));
     metrics.counters(
         "preparation_cpu_seconds_total",
         "The engine's CPU time between rounds, also for work that a round cut short.",
@@ -113,9 +113,18 @@ final class Preparer {
     node.repeat("preparer", TICK, this::step);
   }
 
+  /** Those of the logged layout, or 0 if this voter has none. */
+  int districts() {
+    return inLayout;
+  }
+
+  private int readyDistricts() {
+    return (int) IntStream.range(0, inLayout).filter(d -> ready.containsKey(d % Standing.HALVES)).count();
+  }
+
   private String readiness() {
     String state =
-        wanted == 0 ? "no layout" : "%d of %d districts ready".formatted(ready.size(), wanted);
+        inLayout == 0 ? "no layout" : "%d of %d districts ready".formatted(readyDistricts(), inLayout);
     String more = activity.isEmpty() ? hindrance : activity;
     return more.isEmpty() ? state : state + ", " + more;
   }
@@ -126,8 +135,8 @@ final class Preparer {
     if (!voter.log().caughtUp() || isInRound()) return;
     try {
       follow(voter.state().layout());
-      ready = districts.tidy(layout);
-      if (isCalm && mayCompute(rows)) work(rows);
+      ready = districts.tidy(isOutgrown ? null : layout);
+ if (isCalm && mayCompute(rows)) work(rows);
     } catch (Aborted e) {
       LOG.info("the preparation has stopped: {}", e.getMessage());
       if (!isInRound()) agenda.failed(Node.monotonicMillis());
@@ -162,11 +171,10 @@ final class Preparer {
     if (layout == null && now != null && holdsAll(now)) {
       layout = Layout.decode(now.files(), voter.files()::read);
     }
-    wanted = layout == null ? 0 : layout.districts();
+    inLayout = layout == null ? 0 : layout.districts();
   }
 
-  private boolean holdsAll(BankEvent.LaidOut laidOut) {
-    return laidOut.files().stream().allMatch(voter.files()::holds);
+  private boolean holdsAll(BankEvent.LaidOut laidOut) { return laidOut.files().stream().allMatch(voter.files()::holds);
   }
 
   private void work(long rows) throws IOException {
@@ -176,16 +184,15 @@ final class Preparer {
     if (agenda.wantsLayout(fit, node.sharesMachine() ? 0 : place, nowMillis)) {
       layOut();
     } else if (layout != null
-        && fit != Agenda.Fit.USELESS
-        && !node.leavesRoundsToWorkers(wanted == 1 ? 1 : BankRole.SEATS)) {
+        && fit != Agenda.Fit.USELESS) {
       prepareNext(layout, place, rows, nowMillis);
     }
   }
 
-  /** The ranges are the first followers, so {@code place} gives this one's own district. */
+  /** The ranges are the first followers, so {@code place} gives this one's own half. */
   private void prepareNext(Layout on, int place, long rows, long nowMillis) throws IOException {
-    int first = place % wanted;
-    int other = (first + 1) % wanted;
+    int halves = Math.min(Standing.HALVES, inLayout);
+ int first = place % halves; int other = (first + 1) % halves;
     boolean ownIsDue = isDue(first, rows, nowMillis);
     boolean isCramped =
         ownIsDue ? !districts.hasRoomToPrepare(on, true) : !districts.leavesRoomForARound(on);
@@ -203,14 +210,14 @@ final class Preparer {
     }
     long round = voter.state().attempt().round();
     if (warmedAfterRound != round && ready.containsKey(first)) {
-      // Reading the ledger, for a round or for the other district, has pushed it out of the cache.
+      // Reading the ledger, for a round or for the other half, has pushed it out of the cache.
       warmedAfterRound = round;
       Standing.warm(districts.folder(), first, () -> !isInRound());
     }
   }
 
-  private boolean isDue(int district, long rows, long nowMillis) {
-    Districts.Ready stands = ready.get(district);
+  private boolean isDue(int half, long rows, long nowMillis) {
+    Districts.Ready stands = ready.get(half);
     return stands == null
         || agenda.wantsRefresh(
             stands.postings(), rows, nowMillis - stands.sinceMillis(), nowMillis);
@@ -236,7 +243,8 @@ final class Preparer {
     boolean isWorn =
         age.compareTo(LAYOUT_LIFE) > 0
             || !layout.isCurrent(ledger.numbering(), voter.members().numbers())
-            || ready.values().stream().anyMatch(district -> district.prepared().isWorn());
+            || layout.districts() != Layout.districtsFor(layout.pairs(), node.workers().size())
+ || ready.values().stream().anyMatch(half -> half.prepared().isWorn());
     return isWorn ? Agenda.Fit.WORN : Agenda.Fit.GOOD;
   }
 
@@ -247,7 +255,7 @@ final class Preparer {
     try {
       Disk.deleteTree(draft);
       Files.createDirectories(draft);
-      run(LAYOUT, List.of(), 0, draft);
+      run(LAYOUT, List.of(), node.workers().size(), draft);
       List<Path> files =
           IntStream.range(0, Disk.list(draft).size())
               .mapToObj(file -> draft.resolve(Integer.toString(file)))
@@ -272,23 +280,23 @@ final class Preparer {
     if (!laidOut.equals(voter.state().layout())) throw new Aborted("the log took no new layout");
   }
 
-  private void prepare(Layout on, int district) throws IOException {
-    activity = "preparing district " + district;
+  private void prepare(Layout on, int half) throws IOException {
+    activity = "preparing half " + half;
     warmedAfterRound = -1;
     Files.createDirectories(districts.folder());
     isOutgrown =
-        !run(DISTRICT, Objects.requireNonNull(logged).files(), district, districts.folder());
+        !run(DISTRICT, Objects.requireNonNull(logged).files(), half, districts.folder());
     if (isOutgrown) {
       agenda.failed(Node.monotonicMillis());
     } else {
       agenda.succeeded();
       hindrance = "";
-      districts.prepared(district, on, Node.monotonicMillis());
+      districts.prepared(half, on, Node.monotonicMillis());
       ready = districts.tidy(on);
     }
   }
 
-  private boolean run(String work, List<String> on, int district, Path folder) {
+  private boolean run(String work, List<String> on, int chosen, Path folder) {
     long beganMillis = Node.monotonicMillis();
     long cpuMillis = node.engine().cpuMillis().orElse(0);
     long rows = ledger.ownedRows();
@@ -304,9 +312,7 @@ final class Preparer {
               pin.mark(),
               bankAt(pin),
               node.config().policy().weights(),
-              on,
-              district,
-              folder.toString());
+              on, chosen, folder.toString());
       boolean done = Json.read(node.engine().prepare(Json.write(chore), own, halt), Boolean.class);
       agenda.finished(beganMillis, Node.monotonicMillis());
       return done;

@@ -61,6 +61,15 @@ final class VoterCalls implements Voters, AutoCloseable {
     return read(0, request(VoterService.TAIL, 0).writeBytes(mark));
   }
 
+  /** A worker's call for a voter's standing files. */
+  byte[] askOffers(int turn, byte[] request) {
+    return voters.ask(turn, VoterService.OFFERS, ofOffers(round, request));
+  }
+
+  static byte[] ofOffers(long round, byte[] request) {
+    return new ByteWriter().writeVarLong(round).writeBytes(request).toArray();
+  }
+
   @Override
   public byte[] namePage(int page) {
     return NamePage.fetch(read(page, request(VoterService.NAMES, page).writeBoolean(true)))

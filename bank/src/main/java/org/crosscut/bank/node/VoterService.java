@@ -1,5 +1,8 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.bank.standing.Offers;
+import java.util.function.Supplier;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.concurrent.Semaphore;
@@ -28,11 +31,14 @@ import org.crosscut.site.node.Node;
  *            | [1:u8]                        for names, if their file's place will do
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
+ * bank.offers  round:varint request:bytes    see {@link Offers}
  * </pre>
  */
 final class VoterService {
   static final String READ = "bank.read";
   static final String STORE = "bank.store";
+
+  static final String OFFERS = "bank.offers";
 
   static final int SUMS = 0;
   static final int NAMES = 1;
@@ -64,19 +70,27 @@ final class VoterService {
     node.rpc()
         .handleBulk(
             READ,
-            (call, body) -> readInTurn(call, body, call.from().equals(node.config().name())),
+            (call, body) -> inTurn(call, () -> read(body, call.from().equals(node.config().name()))),
             node::tooSmall);
+    Path standing = node.path(BankNode.STANDING_FOLDER);
+    node.rpc().handleBulk(OFFERS, (call, body) -> inTurn(call, () -> offer(standing, body)), node::tooSmall);
     node.rpc().handleBulk(STORE, (_, body) -> store(body), node::tooSmall);
   }
 
-  private byte[] readInTurn(BulkCall call, byte[] request, boolean isOwnRank)
+  private byte[] offer(Path standing, byte[] request) {
+    ByteReader in = new ByteReader(request);
+    long round = in.readVarLong();
+    return Offers.answer(standing, in.readBytes(), mark -> ledger.snapshot(round).tailSince(mark));
+  }
+
+  private byte[] inTurn(BulkCall call, Supplier<byte[]> answer)
       throws InterruptedException {
     // A call that tries again must not keep its room while it waits for a core.
     call.awaitReply(0);
     cores.acquire();
     try {
       call.awaitReply(REPLY_BYTES);
-      return read(request, isOwnRank);
+      return answer.get();
     } finally {
       cores.release();
     }

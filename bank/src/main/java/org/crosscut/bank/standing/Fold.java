@@ -31,8 +31,8 @@ import org.crosscut.ledger.store.Decimal;
 final class Fold implements AutoCloseable {
   private static final int BAGS_OF_LOOSE = 1 << 5;
 
-  /** A prepared district, and its way to the cut. */
-  record District(Path folder, Head head, Tail tail) {
+  /** A prepared half, and its way to the cut. */
+  record Half(Path folder, Head head, Tail tail) {
     ByteReader read(String file) {
       return Head.readPart(folder, head.stamp(), file);
     }
@@ -57,37 +57,37 @@ final class Fold implements AutoCloseable {
     this.weights = weights;
   }
 
-  /** Needs each district that the range has tiles of, and at least one. Collective at its end. */
-  Shares.Part run(List<District> districts) {
+  /** Needs each half that the range has tiles of, and at least one. Collective at its end. */
+  Shares.Part run(List<Half> halves) {
     Residue residue = new Residue();
     Tiles before = places.tiles(ranges);
-    for (District district : districts) {
+    for (Half half : halves) {
       // Each has all loose pairs of the bank.
-      deal(district, before, district == districts.getFirst());
-      if (before.hasDistrict(district.head.district())) {
-        residue.add(Residue.read(district.read(Head.residueFile(weights))));
+      deal(half, before, half == halves.getFirst());
+      if (before.hasDistrict(half.head.half())) {
+        residue.add(Residue.read(half.read(Head.residueFile(weights))));
       }
     }
-    Tiles tiles = admit(Unplaced.read(districts.getFirst().read(Unplaced.FILE)));
+    Tiles tiles = admit(Unplaced.read(halves.getFirst().read(Unplaced.FILE)));
     if (ranges.rank() == 0) residue.add(outside);
     long[] live = Bits.below(tiles.vertices());
-    Pool<Merger> mergers = new Pool<>(() -> new Merger(districts, tiles, live));
+    Pool<Merger> mergers = new Pool<>(() -> new Merger(halves, tiles, live));
     Pairs pairs = Pairs.write(tiles, (tile, out) -> mergers.use(each -> each.write(tile, out)));
     mergers.all().forEach(merger -> residue.add(merger.merge.changes));
     return new Shares.Part(pairs, places, live, residue);
   }
 
-  private void deal(District district, Tiles tiles, boolean keepsLoose) {
-    IntPredicate wanted = t -> tiles.isMine(t) && tiles.districtOf(t) == district.head.district();
+  private void deal(Half half, Tiles tiles, boolean keepsLoose) {
+    IntPredicate wanted = t -> tiles.isMine(t) && Head.has(half.head.half(), tiles.districtOf(t));
     Pool<Dealer> dealers = new Pool<>(() -> new Postings(tiles, wanted, keepsLoose));
-    int parts = district.tail.parts();
-    Parallel.forEach(
-        parts + district.head.looseFiles(),
-        part ->
-            dealers.use(dealer -> {
-              if (part < parts) district.tail.read(part, dealer);
-              else LooseSums.read(district.folder, district.head.stamp(), part - parts, dealer);
-            }));
+    int parts = half.tail.parts();
+    var _ = Parallel.mapWithWaits(
+        parts + half.head.looseFiles(),
+        part -> dealers.lend(dealer -> {
+          if (part < parts) half.tail.read(part, dealer);
+          else LooseSums.read(half.folder, half.head.stamp(), part - parts, dealer);
+          return part;
+        }));
     dealers.all().forEach(Dealer::flush);
   }
 
@@ -180,14 +180,14 @@ final class Fold implements AutoCloseable {
   /** One thread's room. */
   private final class Merger {
     final TileMerge merge = new TileMerge(weights, words, byTile);
-    private final List<District> districts;
+    private final List<Half> halves;
     private final List<TileFile> files;
     private final Tiles tiles;
     private final long[] live;
 
-    Merger(List<District> districts, Tiles tiles, long[] live) {
-      this.districts = districts;
-      this.files = districts.stream().map(d -> new TileFile(d.folder, d.head.stamp())).toList();
+    Merger(List<Half> halves, Tiles tiles, long[] live) {
+      this.halves = halves;
+      this.files = halves.stream().map(d -> new TileFile(d.folder, d.head.stamp())).toList();
       this.tiles = tiles;
       this.live = live;
     }
@@ -196,8 +196,8 @@ final class Fold implements AutoCloseable {
       Ends ends = new Ends(tiles.from(tile), tiles.to(tile));
       OrderedWriter out = new OrderedWriter(tiles, tile, chunks, ends::mark);
       merge.begin(tile, tiles.from(tile), tiles.to(tile));
-      for (int i = 0; i < districts.size(); i++) {
-        long[] bytes = districts.get(i).head.tileBytes();
+      for (int i = 0; i < halves.size(); i++) {
+        long[] bytes = halves.get(i).head.tileBytes();
         if (tile < bytes.length && bytes[tile] > 0) {
           files.get(i).read(tile, bytes[tile], sheet -> merge.add(sheet, out));
         }

@@ -18,16 +18,16 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Team;
 
 /**
- * What a district's folder holds, and for which cuts.
+ * What a half's folder holds, and for which cuts.
  *
  * <pre>
- * Head  = Envelope("crosscut.standing", 1, stamp:u64 district:varint layout:u64 numbering:u64
+ * Head  = Envelope("crosscut.standing", 1, stamp:u64 half:varint layout:u64 numbering:u64
  *                  members:ints mark:bytes isWorn:u8 looseFiles:varint tileBytes:longs)
  * Other = Envelope("crosscut.standing-part", 1, stamp:u64 name:string byte*)
  * </pre>
  *
  * <p>The other files are a copy of the layout's, the {@link LooseSums}, the {@link Unplaced}, and
- * for each weighting the {@link Residue} of the tiles' sums whose payers are in this district.
+ * for each weighting the {@link Residue} of the tiles' sums whose payers are in this half. The host of its first district counts that.
  *
  * @param stamp random, and in every file of the folder
  * @param mark the pin's
@@ -36,7 +36,7 @@ import org.crosscut.bsp.Team;
 @SuppressWarnings("ArrayRecordComponent")
 record Head(
     long stamp,
-    int district,
+    int half,
     long layout,
     long numbering,
     List<Integer> members,
@@ -46,23 +46,32 @@ record Head(
     long[] tileBytes) {
   private static final String FORMAT = "crosscut.standing";
   private static final String PART = "crosscut.standing-part";
-  private static final String FILE = "head";
-  private static final String LAYOUT = "layout-";
+  static final String FILE = "head";
+  
 
-  static Path folderOf(Path standing, int district) {
-    return standing.resolve("district-" + district);
+  static Path folderOf(Path standing, int half) {
+    return standing.resolve("half-" + half);
+  }
+
+  /** Whether a half has a district. */
+  static boolean has(int half, int district) {
+    return district % Standing.HALVES == half;
   }
 
   static Path asideOf(Path folder) {
     return folder.resolve("aside");
   }
 
-  static String residueFile(Weighting weights) {
+  static String layoutFile(int number) {
+ return "layout-" + number;
+}
+
+ static String residueFile(Weighting weights) {
     return "residue-" + weights;
   }
 
-  boolean serves(int itsDistrict, Layout itsLayout, ShareSource cut) {
-    return district == itsDistrict
+  boolean serves(int itsHalf, Layout itsLayout, ShareSource cut) {
+    return half == itsHalf
         && layout == itsLayout.name()
         && tileBytes.length == itsLayout.tiles(Team.SOLO).count()
         && numbering == cut.numbering()
@@ -70,7 +79,7 @@ record Head(
   }
 
   void write(Path folder) {
-    ByteWriter out = new ByteWriter().writeLong(stamp).writeVarInt(district);
+    ByteWriter out = new ByteWriter().writeLong(stamp).writeVarInt(half);
     out.writeLong(layout).writeLong(numbering);
     out.writeInts(members.stream().mapToInt(number -> number).toArray()).writeBytes(mark);
     out.writeBoolean(isWorn).writeVarInt(looseFiles).writeLongs(tileBytes);
@@ -78,7 +87,11 @@ record Head(
   }
 
   static Head read(Path folder) {
-    ByteReader in = Envelope.read(FORMAT, 1, bytesOf(folder.resolve(FILE)));
+    return decode(bytesOf(folder.resolve(FILE)));
+  }
+
+  static Head decode(byte[] file) {
+    ByteReader in = Envelope.read(FORMAT, 1, file);
     return new Head(
         in.readLong(),
         in.readVarInt(),
@@ -98,13 +111,13 @@ record Head(
 
   /** A round then needs none of its half a gigabyte from the voters. */
   static Layout copyLayout(Layout layout, Path folder, long stamp) {
-    Parallel.forEach(layout.files(), i -> writePart(folder, stamp, LAYOUT + i, layout.file(i)));
+    Parallel.forEach(layout.files(), i -> writePart(folder, stamp, layoutFile(i), layout.file(i)));
     return layoutIn(folder, stamp);
   }
 
   static Layout layoutIn(Path folder, long stamp) {
     return new Layout(file -> {
-      ByteReader in = readPart(folder, stamp, LAYOUT + file);
+      ByteReader in = readPart(folder, stamp, layoutFile(file));
       return in.readRaw(in.remaining());
     });
   }

@@ -21,7 +21,7 @@ import org.crosscut.ledger.ShardReader;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.ledger.store.Decimal;
 
-/** Reads a pin's settled sums once, and writes one district's files into an empty folder. */
+/** Reads a pin's settled sums once, and writes one half's files into an empty folder. */
 final class Preparation {
   private static final Weighting[] WEIGHTINGS = Weighting.values();
 
@@ -35,7 +35,7 @@ final class Preparation {
   private static final int MOST_SORTERS = 4;
 
   private final Layout layout;
-  private final int district;
+  private final int half;
   private final LedgerSource settled;
   private final Path folder;
   private final Places places;
@@ -47,9 +47,9 @@ final class Preparation {
   private final AtomicLong loose = new AtomicLong();
   private final AtomicLong wide = new AtomicLong();
 
-  Preparation(Layout layout, int district, LedgerSource settled, Path folder) {
+  Preparation(Layout layout, int half, LedgerSource settled, Path folder) {
     this.layout = layout;
-    this.district = district;
+    this.half = half;
     this.settled = settled;
     this.folder = folder;
     this.places = Head.copyLayout(layout, folder, stamp).open(settled);
@@ -68,7 +68,7 @@ final class Preparation {
       List<TileFile.Size> sizes = write(byTile);
       long pairs = sizes.stream().mapToLong(TileFile.Size::pairs).sum();
       long inside = sizes.stream().mapToLong(TileFile.Size::inside).sum();
-      boolean isWorn = room > WORN_FROM || layout.isWorn(district, pairs, inside);
+      boolean isWorn = room > WORN_FROM || layout.isWorn(district -> Head.has(half, district), pairs, inside);
       return finish(mark, isWorn, sizes.stream().mapToLong(TileFile.Size::bytes).toArray());
     } catch (TooWide _) {
       // Another layout would not help, so this counts as prepared.
@@ -80,7 +80,7 @@ final class Preparation {
     Head head =
         new Head(
             stamp,
-            district,
+            half,
             layout.name(),
             settled.numbering(),
             settled.members(),
@@ -107,7 +107,7 @@ final class Preparation {
           Bags.Sorted sums = byTile.new Sorted();
           TileFile file = new TileFile(folder, stamp);
           for (int tile; (tile = next.getAndIncrement()) < sizes.length; ) {
-            if (tiles.districtOf(tile) != district) continue;
+            if (!Head.has(half, tiles.districtOf(tile))) continue;
             sums.take(tile);
             sizes[tile] = file.write(tile, tiles.from(tile), tiles.to(tile), sums);
           }
@@ -147,7 +147,7 @@ final class Preparation {
     private final Decimal sum = new Decimal();
 
     Reader(Bags byTile) {
-      super(tiles, tile -> tiles.districtOf(tile) == district, places.vertexOfId(), words, byTile);
+      super(tiles, tile -> Head.has(half, tiles.districtOf(tile)), places.vertexOfId(), words, byTile);
       for (int i = 0; i < residues.length; i++) residues[i] = new Residue();
     }
 

@@ -1,5 +1,6 @@
 package org.crosscut.bank.standing;
 
+import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -31,15 +32,38 @@ import org.crosscut.ledger.Tail;
 import org.slf4j.LoggerFactory;
 
 /**
- * The districts that one voter has prepared. They are a cache: whatever is missing, damaged or out
- * of date makes a round read the ledger, which gives the same share.
+ * The districts that stand at one node. A voter prepares them in two <em>halves</em>, the even ones
+ * and the odd, and a worker has a {@link Copy} of those that it needs. They are a cache: whatever is
+ * missing, damaged or out of date makes a round read the ledger, which gives the same share.
  *
  * @param folder has nothing else, and may be deleted at any time
- * @param tailSince {@link Snapshot#tailSince} of the cut, at that voter
  */
-public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements Shares.Folder {
+public record Standing(Path folder, Supply supply) implements Shares.Folder {
+  public static final int HALVES = 2;
+
+  /** Where a round's halves and their tails come from. */
+  public interface Supply {
+    /**
+     * Brings a half's files for some districts into the folder, unless they are there.
+     *
+     * @return empty if it has none, or no tail leads from it to the cut
+     */
+    Optional<Tail> open(Path folder, int half, IntPredicate districts);
+  }
+
+  /** At the voter that has prepared them, with {@link Snapshot#tailSince} of its cut. */
+  public static Standing atVoter(Path folder, UnaryOperator<byte[]> tailSince) {
+    return new Standing(
+        folder,
+        (_, half, _) ->
+            head(folder, half)
+                .map(head -> tailSince.apply(head.mark()))
+                .filter(list -> list.length > 0)
+                .map(list -> new Tail(list, Head.asideOf(Head.folderOf(folder, half)))));
+  }
+
   /**
-   * A district that stands.
+   * A half that stands.
    *
    * @param layout the {@linkplain Layout#name name} of the one that it is on
    * @param mark its {@link Pin#mark}
@@ -53,7 +77,7 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
   }
 
   /**
-   * Prepares a district from a pin. Its earlier files stay until the new ones are whole.
+   * Prepares a half from a pin. Its earlier files stay until the new ones are whole.
    *
    * @param settled {@link Pin#settled}, with any weights
    * @param leaving none, or {@link Pin#leaving}
@@ -62,17 +86,17 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
   public static Optional<Prepared> prepare(
       Path folder,
       Layout layout,
-      int district,
+      int half,
       byte[] mark,
       LedgerSource settled,
       ShardSource... leaving)
       throws IOException {
-    Path target = Head.folderOf(folder, district);
+    Path target = Head.folderOf(folder, half);
     Path draft = Disk.draftOf(target);
     Disk.deleteTree(draft);
     Files.createDirectories(draft);
     try {
-      Head head = new Preparation(layout, district, settled, draft).run(mark);
+      Head head = new Preparation(layout, half, settled, draft).run(mark);
       Tail.setAside(mark, Head.asideOf(draft), leaving);
       Disk.deleteTree(target);
       Files.move(draft, target);
@@ -87,14 +111,14 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
   }
 
   /** Reads one small file. */
-  public static Optional<Prepared> describe(Path folder, int district) {
-    return head(folder, district).map(Prepared::of);
+  public static Optional<Prepared> describe(Path folder, int half) {
+    return head(folder, half).map(Prepared::of);
   }
 
-  /** Reads a district's files into the system's cache, for as long as that is wanted. */
-  public static void warm(Path folder, int district, BooleanSupplier isWanted) throws IOException {
+  /** Reads a half's files into the system's cache, for as long as that is wanted. */
+  public static void warm(Path folder, int half, BooleanSupplier isWanted) throws IOException {
     List<Path> files;
-    try (Stream<Path> all = Files.walk(Head.folderOf(folder, district))) {
+    try (Stream<Path> all = Files.walk(Head.folderOf(folder, half))) {
       files = all.filter(Files::isRegularFile).toList();
     }
     ByteBuffer sink = ByteBuffer.allocateDirect(1 << 18);
@@ -107,14 +131,14 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
     }
   }
 
-  /** Frees a district's space. */
-  public static void drop(Path folder, int district) throws IOException {
-    Disk.deleteTree(Head.folderOf(folder, district));
+  /** Frees a half's space. */
+  public static void drop(Path folder, int half) throws IOException {
+    Disk.deleteTree(Head.folderOf(folder, half));
   }
 
-  private static Optional<Head> head(Path folder, int district) {
+  static Optional<Head> head(Path folder, int half) {
     try {
-      return Optional.of(Head.read(Head.folderOf(folder, district)));
+      return Optional.of(Head.read(Head.folderOf(folder, half)));
     } catch (UncheckedIOException | FormatException | UnsupportedFormat _) {
       return Optional.empty();
     }
@@ -124,38 +148,43 @@ public record Standing(Path folder, UnaryOperator<byte[]> tailSince) implements 
   public Optional<Shares.Part> fold(
       Team ranges, ShareSource cut, Layout layout, Progress progress) {
     Tiles tiles = layout.tiles(ranges);
-    int[] held = IntStream.range(0, layout.districts()).filter(tiles::hasDistrict).toArray();
-    List<Fold.District> districts = new ArrayList<>();
+    int[] held =
+        IntStream.range(0, layout.districts()).filter(tiles::hasDistrict).map(district -> district % HALVES).distinct().toArray();
+    List<Fold.Half> halves = new ArrayList<>();
     // A range with no tile must still learn the newcomers.
-    for (int district : held.length > 0 ? held : new int[1]) {
-      Head head = head(folder, district).filter(h -> h.serves(district, layout, cut)).orElse(null);
-      if (head == null) return readInstead("district " + district + " is not prepared for it");
+    for (int half : held.length > 0 ? held : new int[1]) {
       try {
-        byte[] list = tailSince.apply(head.mark());
-        if (list.length == 0) return readInstead("the tail does not lead to its cut");
-        Path files = Head.folderOf(folder, district);
-        districts.add(new Fold.District(files, head, new Tail(list, Head.asideOf(files))));
+        Tail tail = supply.open(folder, half, d -> d < tiles.districts() && tiles.hasDistrict(d)).orElse(null);
+        Head head = head(folder, half).filter(h -> h.serves(half, layout, cut)).orElse(null);
+        if (head == null) return readInstead("half " + half + " is not prepared for it");
+        if (tail == null) return readInstead("the tail does not lead to its cut");
+        halves.add(new Fold.Half(Head.folderOf(folder, half), head, tail));
       } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
-        dropQuietly(district);
+        dropQuietly(half);
         return readInstead(e.toString());
       }
     }
     progress.stage("fold");
-    Fold.District first = districts.getFirst();
+    Fold.Half first = halves.getFirst();
     try (Fold fold =
         new Fold(
             ranges, Head.layoutIn(first.folder(), first.head().stamp()).open(cut), cut.weights())) {
-      return Optional.of(fold.run(districts));
+      return Optional.of(fold.run(halves));
     } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
-      districts.forEach(district -> dropQuietly(district.head().district()));
+      halves.forEach(half -> dropQuietly(half.head().half()));
       return readInstead(e.toString());
     }
   }
 
+  @Override
+  public void discard() {
+    IntStream.range(0, HALVES).forEach(this::dropQuietly);
+  }
+
   /** So that it is prepared again soon. */
-  private void dropQuietly(int district) {
+  private void dropQuietly(int half) {
     try {
-      drop(folder, district);
+      drop(folder, half);
     } catch (IOException e) {
       LoggerFactory.getLogger(Standing.class)
           .info("cannot delete from {}: {}", folder, e.toString());

@@ -45,8 +45,12 @@ final class TileFile {
     this.stamp = stamp;
   }
 
-  private Path path(int tile) {
-    return folder.resolve("tile-" + tile);
+  static String name(int tile) {
+ return "tile-" + tile;
+}
+
+ private Path path(int tile) {
+    return folder.resolve(name(tile));
   }
 
   private int check(int tile, long offset, int bytes) {

@@ -126,7 +126,7 @@ class StandingTest {
     Snapshot cut = voter.cut(++round);
     payers.pay(20);
     LedgerSource source = voter.source(cut, weights);
-    Standing standing = new Standing(voter.standing, cut::tailSince);
+    Standing standing = Standing.atVoter(voter.standing, cut::tailSince);
     boolean lacks = random.nextInt(4) == 0;
     Built folded = new Built(ranges, source, layout, rank -> rank > 0 && lacks ? null : standing);
     folded.assertSameBits(new Built(3 - ranges, source, layout, _ -> null));
@@ -148,7 +148,7 @@ class StandingTest {
     payers.pay(100);
     Snapshot cut = voter.cut(1);
     LedgerSource source = voter.source(cut, Weighting.AMOUNT);
-    Standing standing = new Standing(voter.standing, cut::tailSince);
+    Standing standing = Standing.atVoter(voter.standing, cut::tailSince);
     Built fresh = new Built(1, source, layout, _ -> null);
     Map<Path, byte[]> whole = contents();
     for (Path file : whole.keySet()) {
@@ -192,7 +192,7 @@ class StandingTest {
     assertTrue(voter.prepare(layout, 1).orElseThrow().isWorn());
     Snapshot cut = voter.cut(1);
     LedgerSource source = voter.source(cut, Weighting.AMOUNT);
-    Built built = new Built(2, source, layout, _ -> new Standing(voter.standing, cut::tailSince));
+    Built built = new Built(2, source, layout, _ -> Standing.atVoter(voter.standing, cut::tailSince));
     assertTrue(built.hasOwnLayout());
     built.assertSameBits(new Built(2, source, null, _ -> null));
   }

@@ -254,9 +254,9 @@ public final class Node implements AutoCloseable {
     return !lineup().indispensable();
   }
 
-  /** Whether a round that has use for so many ranks gives none to a voter, when all are up. */
-  public boolean leavesRoundsToWorkers(int useful) {
-    return lineup().sparesVoters(useful);
+  /** The names of the site's nodes that do not vote, in order. */
+  public List<String> workers() {
+    return members().stream().filter(node -> !node.voter()).map(Member::name).sorted().toList();
   }
 
   /** In words, what a bank's voter has prepared for the next round. */

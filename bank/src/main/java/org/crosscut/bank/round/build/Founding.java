@@ -13,12 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Founding {
   private final ShareSource source;
   private final boolean hasSpares;
-  private final int districts;
+  private final int workers;
   private @Nullable Plan plan;
 
-  /** {@code districts} are for a bank that is large enough to be divided. */
-  Founding(ShareSource source, boolean hasSpares, int districts) {
-    this.districts = districts;
+  Founding(ShareSource source, boolean hasSpares, int workers) {
+ this.workers = workers;
     this.source = source;
     this.hasSpares = hasSpares;
   }
@@ -55,7 +54,7 @@ final class Founding {
     int blocks = Blocks.nameInPlace(holders, degree, byId);
     Numbering numbering = new Numbering(holders, degree, byId, blocks, hasSpares);
     holders.forgetHashes();
-    plan = numbering.plan(payments.pairs() >= Layout.dividedPairs() ? districts : 1);
+    plan = numbering.plan(Layout.districtsFor(payments.pairs(), workers));
     return numbering.ghostBank();
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ import org.crosscut.ledger.store.ByteHash;
  */
 public final class Layout {
   /** Those of a divided bank without workers: one for each of two followers. */
-  public static final int USUAL_DISTRICTS = 2;
+ private static final int USUAL_DISTRICTS = 2;
 
   private static final String FORMAT = "crosscut.layout";
   private static final String PART = "crosscut.layout-part";
@@ -87,8 +88,14 @@ public final class Layout {
     in.expectEnd();
   }
 
-  /**
-   * A bank of at least so many pairs has several districts. Tests lower it by the system property.
+  /** How many a bank should have: one for each worker, as far as each then has enough to do. */
+  public static int districtsFor(long pairs, int workers) {
+    if (pairs < dividedPairs()) return 1;
+    long useful = Math.min(workers, USUAL_DISTRICTS * pairs / dividedPairs());
+    return Math.clamp(useful, USUAL_DISTRICTS, Tiles.MAX_DISTRICTS);
+  }
+
+  /** A bank of at least so many pairs has several districts. Tests lower it by the system property.
    */
   public static long dividedPairs() {
     return Long.getLong("crosscut.dividedPairs", 20_000_000);
@@ -97,10 +104,10 @@ public final class Layout {
   /**
    * It follows from the arguments alone, and costs as much as a round that has none.
    *
-   * @param districts if the bank is large enough to be divided
+   * @param workers those of its bank
    */
-  public static Layout make(ShareSource source, int districts) {
-    Founding founding = new Founding(source, true, districts);
+  public static Layout make(ShareSource source, int workers) {
+    Founding founding = new Founding(source, true, workers);
     try (Share share = founding.build(Team.SOLO, Shares.Listener.NONE, Progress.NONE)) {
       List<byte[]> files = parts(share.vertexOfId(), share.ghostBank());
       long name = 0;
@@ -202,10 +209,11 @@ public final class Layout {
         && (double) insideNow * pairs() >= LEAST_REMAINING * LongStream.of(inside).sum() * pairsNow;
   }
 
-  /** Whether they may soon not, by the same counts of one district. */
-  public boolean isWorn(int district, long pairsNow, long insideNow) {
-    return 2 * pairsNow > MOST_GROWTH * pairs[district]
-        || (double) insideNow * pairs[district] < WORN_BELOW * inside[district] * pairsNow;
+  /** Whether they may soon not, by the same counts of some districts. */
+  public boolean isWorn(IntPredicate districts, long pairsNow, long insideNow) {
+    long all = IntStream.range(0, pairs.length).filter(districts).mapToLong(d -> pairs[d]).sum();
+    long within = IntStream.range(0, pairs.length).filter(districts).mapToLong(d -> inside[d]).sum();
+    return 2 * pairsNow > MOST_GROWTH * all || (double) insideNow * all < WORN_BELOW * within * pairsNow;
   }
 
   /** Reads it for a cut or a pin. */

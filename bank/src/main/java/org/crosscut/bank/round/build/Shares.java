@@ -39,6 +39,9 @@ public final class Shares {
   public interface Folder {
     /** It is empty, and has sent nothing, if the ledger must be read. */
     Optional<Part> fold(Team ranges, ShareSource cut, Layout layout, Progress progress);
+
+    /** Hears that the layout is of no more use, which the next preparation will then find too. */
+    default void discard() {}
   }
 
   private Shares() {}
@@ -59,12 +62,12 @@ public final class Shares {
             share.vertexOfId(), share.live(), share.pieceStarts(), share.pairs().vertices());
         return share;
       } catch (Places.Outgrown _) {
+ if (standing != null) standing.discard();
         LoggerFactory.getLogger(Shares.class)
             .info("the graph has changed too much for its layout, so this round makes its own");
       }
     }
-    int districts = Math.max(Layout.USUAL_DISTRICTS, layout == null ? 0 : layout.districts());
-    return new Founding(cut, false, districts).build(ranges, listener, progress);
+    return new Founding(cut, false, layout == null ? 0 : layout.districts()).build(ranges, listener, progress);
   }
 
   private static Share onLayout(

@@ -1,0 +1,69 @@
+package org.crosscut.bank.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.crosscut.bank.standing.Copy;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Refusal;
+import org.crosscut.base.files.Disk;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.node.Node;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a worker's {@link Copy} of its district up to date between rounds. The workers have the
+ * districts in the order of their names.
+ */
+final class Copier {
+  private static final Duration TICK = Duration.ofSeconds(2);
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
+
+  /** A copy that no voter has vouched for so long may hold sums that have left the window. */
+  private static final long KEPT_MILLIS = 60_000;
+
+  private final Node node;
+  private final Path folder;
+  private long currentAtMillis = Node.monotonicMillis();
+  private volatile String readiness = "no district";
+
+  Copier(Node node) {
+    this.node = node;
+    this.folder = node.path(BankNode.STANDING_FOLDER);
+  }
+
+  void start() throws IOException {
+    Disk.deleteTree(folder);
+    node.tellReadiness(() -> readiness);
+    node.repeat("copier", TICK, () -> Parallel.alone(this::step));
+  }
+
+  private void step() {
+    if (node.inRound()) return;
+    int district = node.workers().indexOf(node.config().name());
+    try {
+      if (Node.monotonicMillis() - currentAtMillis > KEPT_MILLIS) Disk.deleteTree(folder);
+      boolean stands = district >= 0 && new Copy(this::ask).keepUp(folder, district);
+      if (stands) currentAtMillis = Node.monotonicMillis();
+      readiness = stands ? "district " + district + " ready" : "no district";
+    } catch (Aborted | Refusal e) {
+      LoggerFactory.getLogger(Copier.class).debug("the copying has stopped: {}", e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      String trouble = "no district, since " + (e instanceof UncheckedIOException ? e.getCause() : e);
+      if (!trouble.equals(readiness)) LoggerFactory.getLogger(Copier.class).info(trouble);
+      readiness = trouble;
+    }
+  }
+
+  private byte[] ask(int turn, byte[] request) {
+    if (node.inRound()) throw new Aborted("a round has begun");
+    List<String> voters = new ArrayList<>(node.voters().stream().map(Member::name).toList());
+    Collections.rotate(voters, -turn);
+    return node.routes().callAny(voters, VoterService.OFFERS, VoterCalls.ofOffers(0, request), CALL_LIMIT);
+  }
+}
