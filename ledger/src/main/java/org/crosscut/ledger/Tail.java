@@ -1,6 +1,5 @@
 package org.crosscut.ledger;
 
-import java.util.function.IntFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -153,7 +153,8 @@ public final class Tail {
     ByteReader in = Envelope.read(PART, 1, file);
     if (in.readLong() != (isAside ? ownerOfAside(mark) : mark.tail())
         || in.readVarInt() != number) {
-      throw new FormatException("part " + number + " of a tail is not the one that it is named for");
+      throw new FormatException(
+          "part " + number + " of a tail is not the one that it is named for");
     }
     for (Decimal sum = new Decimal(); in.remaining() > 0; ) {
       int bin = in.readVarInt();

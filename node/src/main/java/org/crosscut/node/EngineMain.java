@@ -16,9 +16,7 @@ import org.crosscut.site.engine.Ranks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/**
- * Where an engine's process begins: {@code EngineMain [BANK STANDING IS_VOTER]}.
- */
+/** Where an engine's process begins: {@code EngineMain [BANK STANDING IS_VOTER]}. */
 public final class EngineMain {
   private EngineMain() {}
 

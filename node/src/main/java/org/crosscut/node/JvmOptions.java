@@ -118,7 +118,7 @@ public final class JvmOptions {
     if (config.hub().isEmpty()) {
       command.add(config.site());
       command.add(Path.of(config.data(), BankNode.STANDING_FOLDER).toString());
- command.add(Boolean.toString(config.self().voter()));
+      command.add(Boolean.toString(config.self().voter()));
     }
     return new Engine.Launch(command, heapMib << 20, scratch);
   }

@@ -40,8 +40,9 @@ public final class BankNeeds {
    * @param ownShare of those
    * @param pairs that it owns
    * @param searches whether it looks for flows
+   * @param districts of its layout, or 0 if it has none
    */
-  public static Needs of(long ids, double ownShare, long pairs, boolean searches, int level) {
+  public static Needs of(long ids, double ownShare, long pairs, boolean searches, int level, int districts) {
     long own = (long) (ownShare * ids);
     ShareMemory memory =
         new ShareMemory(ids, Math.min(own, 2 * pairs), Math.min(ids - own, pairs), pairs);
@@ -54,7 +55,8 @@ public final class BankNeeds {
                 - Math.max(0, roomBytes - bytes);
     // The ranks of release 0.6 would all run one program.
     if (level < Levels.FOURTH) return new Needs(1, 1, _ -> bytes, false, disk);
-    int useful = pairs >= Layout.dividedPairs() ? BankRole.SEATS : 1;
-    return new Needs(useful, BankRole.SEATS, _ -> bytes, true, disk);
+    int ranges = Math.max(districts, Layout.districtsFor(pairs, 0));
+    int seats = 1 + Math.max(Layout.USUAL_DISTRICTS, ranges);
+    return new Needs(ranges > 1 ? seats : 1, seats, _ -> bytes, true, disk);
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.bank.standing.Copy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import org.crosscut.bank.groups.Collector;
 import org.crosscut.bank.groups.Filing;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.standing.Copy;
 import org.crosscut.bank.standing.Standing;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
@@ -30,7 +30,6 @@ import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
 import org.crosscut.site.timeline.Informant;
-import org.jspecify.annotations.Nullable;
 
 /** Starts a node of a bank. */
 public final class BankNode {
@@ -75,8 +74,8 @@ public final class BankNode {
       Api api = new Api(voter, servedClusterings);
       StatusRoutes.add(api, voter);
       Preparer preparer = new Preparer(voter, ledger, role::entry, service.ofPins());
- preparer.start(api.metrics());
- role.countDistrictsBy(preparer::districts);
+      preparer.start(api.metrics());
+      role.countDistrictsBy(preparer::districts);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
       Decisions decisions = new Decisions(voter, role.desk());
       CaseRoutes cases =
@@ -103,9 +102,9 @@ public final class BankNode {
       role.serveTraces(api, voter);
       Collector.start(voter, role::entry);
       api.start();
- } else {
- new Copier(node).start();
- }
+    } else {
+      new Copier(node).start();
+    }
     return node;
   }
 
@@ -144,7 +143,10 @@ public final class BankNode {
       Brief brief = Json.read(rank.brief(), Brief.class);
       try (VoterCalls voters = new VoterCalls(rank.voters(), spec.round())) {
         BankRound round = new BankRound(spec, bank, brief, rank.courier(), voters, rank.progress());
-        Standing folder = isVoter ? Standing.atVoter(standing, voters::tailSince) : new Standing(standing, new Copy(voters::askOffers));
+        Standing folder =
+            isVoter
+                ? Standing.atVoter(standing, voters::tailSince)
+                : new Standing(standing, new Copy(voters::askOffers));
         return switch (rank.part()) {
           case WHOLE -> round.runAlone(folder).encode();
           case SPEAKER -> round.speak().encode();

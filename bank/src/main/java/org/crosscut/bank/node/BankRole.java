@@ -63,8 +63,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank's log, which orders transfers and cuts together, and its leader's part in a round. */
 final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
-  /** A speaker and two ranges. */
-  static final int SEATS = 3;
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -313,7 +311,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     } catch (Aborted | Unavailable e) {
       // The round has just ended, or a damaged file is being mended.
     }
-    return BankNeeds.of(accounts, ownShare, pairs, searches, spec.level());
+    return BankNeeds.of(accounts, ownShare, pairs, searches, spec.level(), districts.getAsInt());
   }
 
   @Override

@@ -54,7 +54,8 @@ final class Copier {
     } catch (Aborted | Refusal e) {
       LoggerFactory.getLogger(Copier.class).debug("the copying has stopped: {}", e.getMessage());
     } catch (IOException | RuntimeException e) {
-      String trouble = "no district, since " + (e instanceof UncheckedIOException ? e.getCause() : e);
+      String trouble =
+          "no district, since " + (e instanceof UncheckedIOException ? e.getCause() : e);
       if (!trouble.equals(readiness)) LoggerFactory.getLogger(Copier.class).info(trouble);
       readiness = trouble;
     }
@@ -64,6 +65,7 @@ final class Copier {
     if (node.inRound()) throw new Aborted("a round has begun");
     List<String> voters = new ArrayList<>(node.voters().stream().map(Member::name).toList());
     Collections.rotate(voters, -turn);
-    return node.routes().callAny(voters, VoterService.OFFERS, VoterCalls.ofOffers(0, request), CALL_LIMIT);
+    return node.routes()
+        .callAny(voters, VoterService.OFFERS, VoterCalls.ofOffers(0, request), CALL_LIMIT);
   }
 }

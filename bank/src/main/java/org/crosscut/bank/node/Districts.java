@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Standing} districts at one voter, as its node sees them. */
 final class Districts {
-  
 
   /** A district that a round could fold now. */
   record Ready(Standing.Prepared prepared, long postings, long sinceMillis) {}

@@ -119,12 +119,15 @@ final class Preparer {
   }
 
   private int readyDistricts() {
-    return (int) IntStream.range(0, inLayout).filter(d -> ready.containsKey(d % Standing.HALVES)).count();
+    return (int)
+        IntStream.range(0, inLayout).filter(d -> ready.containsKey(d % Standing.HALVES)).count();
   }
 
   private String readiness() {
     String state =
-        inLayout == 0 ? "no layout" : "%d of %d districts ready".formatted(readyDistricts(), inLayout);
+        inLayout == 0
+            ? "no layout"
+            : "%d of %d districts ready".formatted(readyDistricts(), inLayout);
     String more = activity.isEmpty() ? hindrance : activity;
     return more.isEmpty() ? state : state + ", " + more;
   }
@@ -136,7 +139,7 @@ final class Preparer {
     try {
       follow(voter.state().layout());
       ready = districts.tidy(isOutgrown ? null : layout);
- if (isCalm && mayCompute(rows)) work(rows);
+      if (isCalm && mayCompute(rows)) work(rows);
     } catch (Aborted e) {
       LOG.info("the preparation has stopped: {}", e.getMessage());
       if (!isInRound()) agenda.failed(Node.monotonicMillis());
@@ -174,7 +177,8 @@ final class Preparer {
     inLayout = layout == null ? 0 : layout.districts();
   }
 
-  private boolean holdsAll(BankEvent.LaidOut laidOut) { return laidOut.files().stream().allMatch(voter.files()::holds);
+  private boolean holdsAll(BankEvent.LaidOut laidOut) {
+    return laidOut.files().stream().allMatch(voter.files()::holds);
   }
 
   private void work(long rows) throws IOException {
@@ -183,8 +187,7 @@ final class Preparer {
     Agenda.Fit fit = fit();
     if (agenda.wantsLayout(fit, node.sharesMachine() ? 0 : place, nowMillis)) {
       layOut();
-    } else if (layout != null
-        && fit != Agenda.Fit.USELESS) {
+    } else if (layout != null && fit != Agenda.Fit.USELESS) {
       prepareNext(layout, place, rows, nowMillis);
     }
   }
@@ -192,7 +195,8 @@ final class Preparer {
   /** The ranges are the first followers, so {@code place} gives this one's own half. */
   private void prepareNext(Layout on, int place, long rows, long nowMillis) throws IOException {
     int halves = Math.min(Standing.HALVES, inLayout);
- int first = place % halves; int other = (first + 1) % halves;
+    int first = place % halves;
+    int other = (first + 1) % halves;
     boolean ownIsDue = isDue(first, rows, nowMillis);
     boolean isCramped =
         ownIsDue ? !districts.hasRoomToPrepare(on, true) : !districts.leavesRoomForARound(on);
@@ -244,7 +248,7 @@ final class Preparer {
         age.compareTo(LAYOUT_LIFE) > 0
             || !layout.isCurrent(ledger.numbering(), voter.members().numbers())
             || layout.districts() != Layout.districtsFor(layout.pairs(), node.workers().size())
- || ready.values().stream().anyMatch(half -> half.prepared().isWorn());
+            || ready.values().stream().anyMatch(half -> half.prepared().isWorn());
     return isWorn ? Agenda.Fit.WORN : Agenda.Fit.GOOD;
   }
 
@@ -284,8 +288,7 @@ final class Preparer {
     activity = "preparing half " + half;
     warmedAfterRound = -1;
     Files.createDirectories(districts.folder());
-    isOutgrown =
-        !run(DISTRICT, Objects.requireNonNull(logged).files(), half, districts.folder());
+    isOutgrown = !run(DISTRICT, Objects.requireNonNull(logged).files(), half, districts.folder());
     if (isOutgrown) {
       agenda.failed(Node.monotonicMillis());
     } else {
@@ -312,7 +315,9 @@ final class Preparer {
               pin.mark(),
               bankAt(pin),
               node.config().policy().weights(),
-              on, chosen, folder.toString());
+              on,
+              chosen,
+              folder.toString());
       boolean done = Json.read(node.engine().prepare(Json.write(chore), own, halt), Boolean.class);
       agenda.finished(beganMillis, Node.monotonicMillis());
       return done;

@@ -1,11 +1,11 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.bank.standing.Offers;
-import java.util.function.Supplier;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.crosscut.bank.standing.Offers;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Unavailable;
@@ -70,10 +70,13 @@ final class VoterService {
     node.rpc()
         .handleBulk(
             READ,
-            (call, body) -> inTurn(call, () -> read(body, call.from().equals(node.config().name()))),
+            (call, body) ->
+                inTurn(call, () -> read(body, call.from().equals(node.config().name()))),
             node::tooSmall);
     Path standing = node.path(BankNode.STANDING_FOLDER);
-    node.rpc().handleBulk(OFFERS, (call, body) -> inTurn(call, () -> offer(standing, body)), node::tooSmall);
+    node.rpc()
+        .handleBulk(
+            OFFERS, (call, body) -> inTurn(call, () -> offer(standing, body)), node::tooSmall);
     node.rpc().handleBulk(STORE, (_, body) -> store(body), node::tooSmall);
   }
 
@@ -83,8 +86,7 @@ final class VoterService {
     return Offers.answer(standing, in.readBytes(), mark -> ledger.snapshot(round).tailSince(mark));
   }
 
-  private byte[] inTurn(BulkCall call, Supplier<byte[]> answer)
-      throws InterruptedException {
+  private byte[] inTurn(BulkCall call, Supplier<byte[]> answer) throws InterruptedException {
     // A call that tries again must not keep its room while it waits for a core.
     call.awaitReply(0);
     cores.acquire();

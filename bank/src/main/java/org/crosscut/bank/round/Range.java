@@ -18,9 +18,11 @@ import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.spectral.sparsify.Rates;
+import org.crosscut.spectral.sparsify.slow.Forework;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,11 @@ final class Range implements AutoCloseable {
   private Team team;
   private int stepsEnded;
   private @Nullable Share share;
+
+  /** Whether the rates begin while a share is folded. */
+  private boolean beginsEarly;
+
+  private @Nullable Forework begun;
 
   /** It outlasts a share, since every team numbers the vertices alike. */
   private final Naming naming;
@@ -68,7 +75,9 @@ final class Range implements AutoCloseable {
    * @param alignsFirst frees the alignment's heap before the sampler's, and so waits for the peers
    */
   void upload(boolean alignsFirst) {
+    beginsEarly = !alignsFirst;
     Rates rates = step(built -> rates(built, alignsFirst));
+    beginsEarly = false;
     var _ =
         step(built -> {
           Sparsifying.upload(built, rates, post(), round.progress());
@@ -82,7 +91,14 @@ final class Range implements AutoCloseable {
       var _ = naming.map();
       SpareMemory.OF_PROCESS.reclaimHeap();
     }
-    return Sparsifying.rates(built, round.brief().greeting(), post(), round.progress());
+    Forework its = begun != null && begun.isFor(built.pairs()) ? begun : begin(built.pairs());
+    return Sparsifying.rates(built, its, round.brief().greeting(), post(), round.progress());
+  }
+
+  private Forework begin(Pairs pairs) {
+    if (begun != null) begun.close();
+    begun = Sparsifying.begin(pairs, round.brief().greeting(), round.spec(), round.bank());
+    return begun;
   }
 
   /** The work of the last. The result is present at the first range. */
@@ -135,9 +151,20 @@ final class Range implements AutoCloseable {
         new LedgerSource(bank, spec.weights(), voters, voters::namePage),
         laidOut == null ? null : Layout.decode(laidOut.files(), voters::file),
         standing,
-        (vertexOfId, live, pieceStarts, vertices) ->
-            naming.hear(new Numbers(vertexOfId, live, pieceStarts, vertices)),
+        new Listener(),
         round.progress());
+  }
+
+  private final class Listener implements Shares.Listener {
+    @Override
+    public void numbered(int[] vertexOfId, long[] live, int[] pieceStarts, int vertices) {
+      naming.hear(new Numbers(vertexOfId, live, pieceStarts, vertices));
+    }
+
+    @Override
+    public Pairs.Watcher watcher() {
+      return beginsEarly ? draft -> begin(draft)::hearOf : Pairs.Watcher.NONE;
+    }
   }
 
   private Post post() {
@@ -148,6 +175,7 @@ final class Range implements AutoCloseable {
   }
 
   private void dropShare() {
+    if (begun != null) begun.close();
     if (share != null) share.close();
     share = null;
   }

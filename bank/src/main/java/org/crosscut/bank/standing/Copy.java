@@ -1,7 +1,5 @@
 package org.crosscut.bank.standing;
 
-import org.crosscut.net.raft.VoterSet;
-import java.util.function.Predicate;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -23,6 +22,7 @@ import org.crosscut.base.files.Disk;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.ledger.Tail;
+import org.crosscut.net.raft.VoterSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param voters asks one for its {@link Offers}, or another if that one does not answer
  */
 public record Copy(Voters voters) implements Standing.Supply {
-  
 
   /** A site's voters, by their turns. */
   public interface Voters {
@@ -83,7 +82,9 @@ public record Copy(Voters voters) implements Standing.Supply {
     return voters.ask(offer.turn, request.toArray());
   }
 
-  /** The preparation that is here already comes first. Else the halves come from different voters. */
+  /**
+   * The preparation that is here already comes first. Else the halves come from different voters.
+   */
   private Optional<Offer> choose(Path folder, int half, Predicate<Offer> serves) {
     Head here = Standing.head(folder, half).orElse(null);
     Map<Long, Offer> byStamp = new LinkedHashMap<>();
@@ -124,7 +125,9 @@ public record Copy(Voters voters) implements Standing.Supply {
       if (dropsOthers) Files.deleteIfExists(folder.resolve(TileFile.name(tile)));
     }
     List<String> missing =
-        offer.files.keySet().stream().filter(name -> Files.notExists(folder.resolve(name))).toList();
+        offer.files.keySet().stream()
+            .filter(name -> Files.notExists(folder.resolve(name)))
+            .toList();
     long bytes = missing.stream().mapToLong(offer.files::get).sum();
     if (folder.toFile().getUsableSpace() - bytes < 2 * Disk.FLOOR_BYTES) {
       throw new IOException("the disk has no room for %d MB more".formatted(bytes >> 20));
@@ -143,7 +146,9 @@ public record Copy(Voters voters) implements Standing.Supply {
       try (OutputStream out = Files.newOutputStream(draft)) {
         for (long offset = 0; offset < length; ) {
           byte[] piece =
-              ask(offer, request(offer.head.half(), Offers.PIECE).writeString(name).writeVarLong(offset));
+              ask(
+                  offer,
+                  request(offer.head.half(), Offers.PIECE).writeString(name).writeVarLong(offset));
           if (piece.length == 0) throw new IOException("the voter no longer has " + name);
           out.write(piece);
           offset += piece.length;

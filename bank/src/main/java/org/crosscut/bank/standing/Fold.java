@@ -58,7 +58,7 @@ final class Fold implements AutoCloseable {
   }
 
   /** Needs each half that the range has tiles of, and at least one. Collective at its end. */
-  Shares.Part run(List<Half> halves) {
+  Shares.Part run(List<Half> halves, Pairs.Watcher watcher) {
     Residue residue = new Residue();
     Tiles before = places.tiles(ranges);
     for (Half half : halves) {
@@ -72,7 +72,8 @@ final class Fold implements AutoCloseable {
     if (ranges.rank() == 0) residue.add(outside);
     long[] live = Bits.below(tiles.vertices());
     Pool<Merger> mergers = new Pool<>(() -> new Merger(halves, tiles, live));
-    Pairs pairs = Pairs.write(tiles, (tile, out) -> mergers.use(each -> each.write(tile, out)));
+    Pairs pairs =
+        Pairs.write(tiles, (tile, out) -> mergers.use(each -> each.write(tile, out)), watcher);
     mergers.all().forEach(merger -> residue.add(merger.merge.changes));
     return new Shares.Part(pairs, places, live, residue);
   }
@@ -81,13 +82,15 @@ final class Fold implements AutoCloseable {
     IntPredicate wanted = t -> tiles.isMine(t) && Head.has(half.head.half(), tiles.districtOf(t));
     Pool<Dealer> dealers = new Pool<>(() -> new Postings(tiles, wanted, keepsLoose));
     int parts = half.tail.parts();
-    var _ = Parallel.mapWithWaits(
-        parts + half.head.looseFiles(),
-        part -> dealers.lend(dealer -> {
-          if (part < parts) half.tail.read(part, dealer);
-          else LooseSums.read(half.folder, half.head.stamp(), part - parts, dealer);
-          return part;
-        }));
+    var _ =
+        Parallel.mapWithWaits(
+            parts + half.head.looseFiles(),
+            part ->
+                dealers.lend(dealer -> {
+                  if (part < parts) half.tail.read(part, dealer);
+                  else LooseSums.read(half.folder, half.head.stamp(), part - parts, dealer);
+                  return part;
+                }));
     dealers.all().forEach(Dealer::flush);
   }
 

@@ -27,7 +27,8 @@ import org.crosscut.bsp.Team;
  * </pre>
  *
  * <p>The other files are a copy of the layout's, the {@link LooseSums}, the {@link Unplaced}, and
- * for each weighting the {@link Residue} of the tiles' sums whose payers are in this half. The host of its first district counts that.
+ * for each weighting the {@link Residue} of the tiles' sums whose payers are in this half. The host
+ * of its first district counts that.
  *
  * @param stamp random, and in every file of the folder
  * @param mark the pin's
@@ -47,7 +48,6 @@ record Head(
   private static final String FORMAT = "crosscut.standing";
   private static final String PART = "crosscut.standing-part";
   static final String FILE = "head";
-  
 
   static Path folderOf(Path standing, int half) {
     return standing.resolve("half-" + half);
@@ -63,10 +63,10 @@ record Head(
   }
 
   static String layoutFile(int number) {
- return "layout-" + number;
-}
+    return "layout-" + number;
+  }
 
- static String residueFile(Weighting weights) {
+  static String residueFile(Weighting weights) {
     return "residue-" + weights;
   }
 

@@ -68,7 +68,8 @@ final class Preparation {
       List<TileFile.Size> sizes = write(byTile);
       long pairs = sizes.stream().mapToLong(TileFile.Size::pairs).sum();
       long inside = sizes.stream().mapToLong(TileFile.Size::inside).sum();
-      boolean isWorn = room > WORN_FROM || layout.isWorn(district -> Head.has(half, district), pairs, inside);
+      boolean isWorn =
+          room > WORN_FROM || layout.isWorn(district -> Head.has(half, district), pairs, inside);
       return finish(mark, isWorn, sizes.stream().mapToLong(TileFile.Size::bytes).toArray());
     } catch (TooWide _) {
       // Another layout would not help, so this counts as prepared.
@@ -147,7 +148,12 @@ final class Preparation {
     private final Decimal sum = new Decimal();
 
     Reader(Bags byTile) {
-      super(tiles, tile -> Head.has(half, tiles.districtOf(tile)), places.vertexOfId(), words, byTile);
+      super(
+          tiles,
+          tile -> Head.has(half, tiles.districtOf(tile)),
+          places.vertexOfId(),
+          words,
+          byTile);
       for (int i = 0; i < residues.length; i++) residues[i] = new Residue();
     }
 

@@ -1,6 +1,5 @@
 package org.crosscut.bank.standing;
 
-import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +24,7 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.ledger.Pin;
 import org.crosscut.ledger.ShardSource;
@@ -33,8 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The districts that stand at one node. A voter prepares them in two <em>halves</em>, the even ones
- * and the odd, and a worker has a {@link Copy} of those that it needs. They are a cache: whatever is
- * missing, damaged or out of date makes a round read the ledger, which gives the same share.
+ * and the odd, and a worker has a {@link Copy} of those that it needs. They are a cache: whatever
+ * is missing, damaged or out of date makes a round read the ledger, which gives the same share.
  *
  * @param folder has nothing else, and may be deleted at any time
  */
@@ -146,15 +147,22 @@ public record Standing(Path folder, Supply supply) implements Shares.Folder {
 
   @Override
   public Optional<Shares.Part> fold(
-      Team ranges, ShareSource cut, Layout layout, Progress progress) {
+      Team ranges, ShareSource cut, Layout layout, Pairs.Watcher watcher, Progress progress) {
     Tiles tiles = layout.tiles(ranges);
     int[] held =
-        IntStream.range(0, layout.districts()).filter(tiles::hasDistrict).map(district -> district % HALVES).distinct().toArray();
+        IntStream.range(0, layout.districts())
+            .filter(tiles::hasDistrict)
+            .map(district -> district % HALVES)
+            .distinct()
+            .toArray();
     List<Fold.Half> halves = new ArrayList<>();
     // A range with no tile must still learn the newcomers.
     for (int half : held.length > 0 ? held : new int[1]) {
       try {
-        Tail tail = supply.open(folder, half, d -> d < tiles.districts() && tiles.hasDistrict(d)).orElse(null);
+        Tail tail =
+            supply
+                .open(folder, half, d -> d < tiles.districts() && tiles.hasDistrict(d))
+                .orElse(null);
         Head head = head(folder, half).filter(h -> h.serves(half, layout, cut)).orElse(null);
         if (head == null) return readInstead("half " + half + " is not prepared for it");
         if (tail == null) return readInstead("the tail does not lead to its cut");
@@ -169,7 +177,7 @@ public record Standing(Path folder, Supply supply) implements Shares.Folder {
     try (Fold fold =
         new Fold(
             ranges, Head.layoutIn(first.folder(), first.head().stamp()).open(cut), cut.weights())) {
-      return Optional.of(fold.run(halves));
+      return Optional.of(fold.run(halves, watcher));
     } catch (UncheckedIOException | FormatException | UnsupportedFormat e) {
       halves.forEach(half -> dropQuietly(half.head().half()));
       return readInstead(e.toString());

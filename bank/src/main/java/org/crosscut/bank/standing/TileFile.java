@@ -46,10 +46,10 @@ final class TileFile {
   }
 
   static String name(int tile) {
- return "tile-" + tile;
-}
+    return "tile-" + tile;
+  }
 
- private Path path(int tile) {
+  private Path path(int tile) {
     return folder.resolve(name(tile));
   }
 

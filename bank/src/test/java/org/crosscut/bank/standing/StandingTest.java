@@ -192,7 +192,8 @@ class StandingTest {
     assertTrue(voter.prepare(layout, 1).orElseThrow().isWorn());
     Snapshot cut = voter.cut(1);
     LedgerSource source = voter.source(cut, Weighting.AMOUNT);
-    Built built = new Built(2, source, layout, _ -> Standing.atVoter(voter.standing, cut::tailSince));
+    Built built =
+        new Built(2, source, layout, _ -> Standing.atVoter(voter.standing, cut::tailSince));
     assertTrue(built.hasOwnLayout());
     built.assertSameBits(new Built(2, source, null, _ -> null));
   }

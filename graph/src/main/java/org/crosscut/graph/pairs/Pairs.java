@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hoist;
 import org.crosscut.bsp.Collectives;
@@ -57,15 +58,14 @@ public final class Pairs implements AutoCloseable {
 
   private final Queue<Tile> idle = new ConcurrentLinkedQueue<>();
 
-  /** Collective. */
-  private Pairs(Tiles tiles, Pages pages, List<List<Chunk>> chunks, int leastFar, int endOfFar) {
+  private Pairs(
+      Tiles tiles, Pages pages, List<List<Chunk>> chunks, int leastFar, int endOfFar, long count) {
     this.leastFar = leastFar;
     this.endOfFar = endOfFar;
     this.tiles = tiles;
     this.pages = pages;
     this.chunks = chunks;
-    long here = chunks.stream().mapToLong(ofTile -> Chunk.entries(ofTile, Tile.ONCE)).sum();
-    this.count = Collectives.sum(tiles.team(), here);
+    this.count = count;
   }
 
   /**
@@ -73,9 +73,27 @@ public final class Pairs implements AutoCloseable {
    * order. It must itself give a pair between tiles to both. Collective.
    */
   public static Pairs write(Tiles tiles, BiConsumer<Integer, TileWriter> body) {
+    return write(tiles, body, Watcher.NONE);
+  }
+
+  /** Is shown pairs while they are written. */
+  public interface Watcher {
+    Watcher NONE = _ -> _ -> {};
+
+    /**
+     * Returns what hears of each of this rank's tiles once it can be read, on any thread.
+     *
+     * @param draft reads the file of the result, but has no count and must not be closed
+     */
+    IntConsumer begin(Pairs draft);
+  }
+
+  /** The same, for a caller that can use the first tiles before the last are there. */
+  public static Pairs write(Tiles tiles, BiConsumer<Integer, TileWriter> body, Watcher watcher) {
     Pages pages = new Pages();
     try {
-      return write(tiles, pages, body);
+      return write(
+          tiles, pages, Collections.nCopies(tiles.count(), List.of()), _ -> true, body, watcher);
     } catch (RuntimeException | Error e) {
       pages.close();
       throw e;
@@ -83,7 +101,8 @@ public final class Pairs implements AutoCloseable {
   }
 
   static Pairs write(Tiles tiles, Pages pages, BiConsumer<Integer, TileWriter> body) {
-    return write(tiles, pages, Collections.nCopies(tiles.count(), List.of()), _ -> true, body);
+    return write(
+        tiles, pages, Collections.nCopies(tiles.count(), List.of()), _ -> true, body, Watcher.NONE);
   }
 
   private static Pairs write(
@@ -91,15 +110,24 @@ public final class Pairs implements AutoCloseable {
       Pages pages,
       List<List<Chunk>> before,
       IntPredicate isWritten,
-      BiConsumer<Integer, TileWriter> body) {
+      BiConsumer<Integer, TileWriter> body,
+      Watcher watcher) {
     List<List<Chunk>> chunks = new ArrayList<>(before);
+    IntConsumer written = watcher.begin(new Pairs(tiles, pages, chunks, 0, tiles.vertices(), 0));
     tiles.forEachMine(tile -> {
       if (!isWritten.test(tile)) return;
       TileWriter out = new TileWriter(tiles.from(tile), tiles.to(tile), pages);
       body.accept(tile, out);
       chunks.set(tile, out.finish());
+      written.accept(tile);
     });
-    return new Pairs(tiles, pages, chunks, 0, tiles.vertices());
+    return new Pairs(tiles, pages, chunks, 0, tiles.vertices(), count(tiles, chunks));
+  }
+
+  /** Collective. */
+  private static long count(Tiles tiles, List<List<Chunk>> chunks) {
+    long here = chunks.stream().mapToLong(ofTile -> Chunk.entries(ofTile, Tile.ONCE)).sum();
+    return Collectives.sum(tiles.team(), here);
   }
 
   /**
@@ -120,7 +148,8 @@ public final class Pairs implements AutoCloseable {
         (tile, out) -> {
           body.accept(tile, out);
           chunks.get(tile).forEach(chunk -> pages.free(chunk.page()));
-        });
+        },
+        Watcher.NONE);
   }
 
   /**
@@ -148,7 +177,7 @@ public final class Pairs implements AutoCloseable {
     }
     int own = tiles.firstAccount(district + 1) - offset;
     Tiles its = new Tiles(Team.SOLO, own, starts.toIntArray());
-    return new Pairs(its, pages, moved, first - offset, own);
+    return new Pairs(its, pages, moved, first - offset, own, count(its, moved));
   }
 
   /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */

@@ -1,6 +1,7 @@
 package org.crosscut.graph.pairs;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -254,6 +255,10 @@ public final class Tiles {
     return IntStream.range(0, count())
         .map(i -> turnsBack ? count() - 1 - i : i)
         .filter(this::isMine)
+        .boxed()
+        // A tile of one vertex is a giant's, and would be the last to end.
+        .sorted(Comparator.comparing(tile -> to(tile) - from(tile) > 1))
+        .mapToInt(tile -> tile)
         .toArray();
   }
 

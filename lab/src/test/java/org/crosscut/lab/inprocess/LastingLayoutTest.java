@@ -233,7 +233,8 @@ class LastingLayoutTest extends Rounds {
     List<String> stages = new CopyOnWriteArrayList<>();
     Switchboard links = new Switchboard();
     round(cuts, 1, stages::add)
-        .folding(bank -> Standing.atVoter(folder.resolve(prepared + bank), cuts.get(bank)::tailSince))
+        .folding(
+            bank -> Standing.atVoter(folder.resolve(prepared + bank), cuts.get(bank)::tailSince))
         .attempt(links, _ -> 1);
     assertEquals(
         List.of(way, way, way),

@@ -128,7 +128,8 @@ public final class StandingBench implements Progress {
     feed(data, DAYS - 1);
     ledger.cut(1, ++position, ledger.stamp(), 0, ledger.clocks(System.currentTimeMillis()));
     Snapshot cut = ledger.snapshot(1);
-    for (int run = 0; run < runs; run++) build(cut, layout, Standing.atVoter(files, cut::tailSince));
+    for (int run = 0; run < runs; run++)
+      build(cut, layout, Standing.atVoter(files, cut::tailSince));
     for (int run = 0; run < Math.min(2, runs); run++) build(cut, layout, null);
     for (int run = 0; run < Math.min(2, runs); run++) build(cut, null, null);
   }

@@ -57,7 +57,7 @@ public record SitePlan(Machines voters, Machines workers) {
     long prepared = voters > 1 ? BankNeeds.STANDING_BYTES * bank.pairs() : 0;
     double ownShare = Math.min(1, share * load.accounts() / bank.ids());
     return of(
-        BankNeeds.of(bank.ids(), ownShare, bank.pairs(), true, Levels.FOURTH),
+        BankNeeds.of(bank.ids(), ownShare, bank.pairs(), true, Levels.FOURTH, 0),
         new Holding(ledger.cachedBytes(), ledger.diskBytes() + prepared, ledger.mergingBytes()),
         voters,
         machineBytes);

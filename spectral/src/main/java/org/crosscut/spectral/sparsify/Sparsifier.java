@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.draw.Draw;
@@ -13,6 +12,7 @@ import org.crosscut.spectral.sparsify.error.Comparison;
 import org.crosscut.spectral.sparsify.error.Measurement;
 import org.crosscut.spectral.sparsify.error.Remoteness;
 import org.crosscut.spectral.sparsify.rows.Degrees;
+import org.crosscut.spectral.sparsify.slow.Forework;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /**
@@ -47,7 +47,19 @@ public final class Sparsifier {
   /** The same, for a caller that can use a sample before it is complete. */
   public static Sample sample(
       Pairs share, Peers peers, double epsilon, long seed, Progress progress, Previews previews) {
-    return sample(share, rates(share, peers, epsilon, seed, progress), progress, previews);
+    return sample(
+        share,
+        rates(share, begin(share, seed), peers, epsilon, seed, progress),
+        progress,
+        previews);
+  }
+
+  /**
+   * The work that can be done while a share is written. It must be given to {@link #rates}, or
+   * closed.
+   */
+  public static Forework begin(Pairs share, long seed) {
+    return new Forework(share, Hashing.mix(seed, 0));
   }
 
   /**
@@ -56,23 +68,30 @@ public final class Sparsifier {
    * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}
    */
   public static Rates rates(
-      Pairs share, Peers peers, double epsilon, long seed, Progress progress) {
+      Pairs share, Forework begun, Peers peers, double epsilon, long seed, Progress progress) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    return rates(share, peers, Budget.of(epsilon, peers.banks()), seed, progress);
+    return rates(share, begun, peers, Budget.of(epsilon, peers.banks()), seed, progress);
   }
 
-  static Rates rates(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
+  static Rates rates(
+      Pairs share, Forework begun, Peers peers, Budget budget, long seed, Progress progress) {
     progress.stage("resistances");
-    Degrees degrees = Degrees.of(share);
-    char[] local = LocalResistances.of(share, degrees);
-    SlowResistances slow = SlowResistances.estimate(share, degrees, local, Hashing.mix(seed, 0));
+    int[] room;
+    char[] local;
+    SlowResistances slow;
+    try (begun) {
+      Degrees degrees = begun.finishDegrees();
+      room = degrees.parts();
+      local = LocalResistances.of(share, degrees);
+      slow = SlowResistances.estimate(share, begun, local);
+    }
     progress.stage("sample");
     return new Rates(
-        Ends.of(share, slow, local, peers, budget, degrees.parts()),
+        Ends.of(share, slow, local, peers, budget, room),
         Remoteness.of(share, local, slow, budget),
         Hashing.mix(seed, 1));
   }
@@ -93,9 +112,7 @@ public final class Sparsifier {
     Ends ends = rates.ends;
     Remoteness remoteness = rates.remoteness;
     long seed = rates.seed;
-    if (Collectives.max(share.team(), ends.slow().lacksDistrict(share.tiles()) ? 1 : 0) > 0) {
-      ends.slow().search(share, Degrees.of(share));
-    }
+    ends.slow().catchUp(share);
     Previews shown = remoteness.isLargeAndPlain() ? previews : Previews.IGNORED;
     try (Draw draw = new Draw(share, ends, seed)) {
       long boundedEdges = draw.begin(shown);

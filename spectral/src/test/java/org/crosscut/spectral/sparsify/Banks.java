@@ -14,6 +14,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.boundary.Peers;
+import org.crosscut.spectral.sparsify.slow.Forework;
 import org.crosscut.spectral.sparsify.slow.Shares;
 
 /** Deals a graph to banks, runs each bank's sparsifier, passes their messages on, and merges. */
@@ -125,12 +126,16 @@ public final class Banks {
         (share, peers, bank) ->
             Sparsifier.sample(
                 share,
-                Sparsifier.rates(share, peers, budget, 1 + bank, _ -> {}),
+                Sparsifier.rates(
+                    share, Sparsifier.begin(share, 1 + bank), peers, budget, 1 + bank, _ -> {}),
                 _ -> {},
                 Previews.IGNORED));
   }
 
-  /** The rates are made by two ranks, and each then samples alone as if it had lost the other. */
+  /**
+   * The rates are made by two ranks, beside their forework. And each then samples alone as if it
+   * had lost the other.
+   */
   List<Graph> sparsifyAfterLoss(double epsilon, long seed) {
     Share only = shares.getFirst();
     return LocalTeams.run(
@@ -138,7 +143,11 @@ public final class Banks {
         team -> {
           Rates rates;
           try (Pairs half = only.pairs(team, tiles, districts)) {
-            rates = Sparsifier.rates(half, nobody(), epsilon, seed, _ -> {});
+            Forework begun = Sparsifier.begin(half, seed);
+            IntStream.range(0, half.tiles().count())
+                .filter(half.tiles()::isMine)
+                .forEach(begun::hearOf);
+            rates = Sparsifier.rates(half, begun, nobody(), epsilon, seed, _ -> {});
           }
           try (Pairs all = only.pairs(Team.SOLO, tiles, districts);
               Sample sample = Sparsifier.sample(all, rates, _ -> {}, Previews.IGNORED)) {

@@ -17,7 +17,7 @@ final class Founding {
   private @Nullable Plan plan;
 
   Founding(ShareSource source, boolean hasSpares, int workers) {
- this.workers = workers;
+    this.workers = workers;
     this.source = source;
     this.hasSpares = hasSpares;
   }

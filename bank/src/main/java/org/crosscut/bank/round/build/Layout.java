@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.build;
 
-import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.crosscut.base.Parallel;
@@ -44,7 +44,7 @@ import org.crosscut.ledger.store.ByteHash;
  */
 public final class Layout {
   /** Those of a divided bank without workers: one for each of two followers. */
- private static final int USUAL_DISTRICTS = 2;
+  public static final int USUAL_DISTRICTS = 2;
 
   private static final String FORMAT = "crosscut.layout";
   private static final String PART = "crosscut.layout-part";
@@ -95,7 +95,8 @@ public final class Layout {
     return Math.clamp(useful, USUAL_DISTRICTS, Tiles.MAX_DISTRICTS);
   }
 
-  /** A bank of at least so many pairs has several districts. Tests lower it by the system property.
+  /**
+   * A bank of at least so many pairs has several districts. Tests lower it by the system property.
    */
   public static long dividedPairs() {
     return Long.getLong("crosscut.dividedPairs", 20_000_000);
@@ -212,8 +213,10 @@ public final class Layout {
   /** Whether they may soon not, by the same counts of some districts. */
   public boolean isWorn(IntPredicate districts, long pairsNow, long insideNow) {
     long all = IntStream.range(0, pairs.length).filter(districts).mapToLong(d -> pairs[d]).sum();
-    long within = IntStream.range(0, pairs.length).filter(districts).mapToLong(d -> inside[d]).sum();
-    return 2 * pairsNow > MOST_GROWTH * all || (double) insideNow * all < WORN_BELOW * within * pairsNow;
+    long within =
+        IntStream.range(0, pairs.length).filter(districts).mapToLong(d -> inside[d]).sum();
+    return 2 * pairsNow > MOST_GROWTH * all
+        || (double) insideNow * all < WORN_BELOW * within * pairsNow;
   }
 
   /** Reads it for a cut or a pin. */

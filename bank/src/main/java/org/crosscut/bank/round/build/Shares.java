@@ -23,6 +23,11 @@ public final class Shares {
 
     /** As in {@link Share}. None may be changed. */
     void numbered(int[] vertexOfId, long[] live, int[] pieceStarts, int vertices);
+
+    /** Is shown the pairs of a fold as they are made. They may yet be given up for others. */
+    default Pairs.Watcher watcher() {
+      return Pairs.Watcher.NONE;
+    }
   }
 
   /**
@@ -38,7 +43,8 @@ public final class Shares {
   /** Has tiles that were made ready before the cut. */
   public interface Folder {
     /** It is empty, and has sent nothing, if the ledger must be read. */
-    Optional<Part> fold(Team ranges, ShareSource cut, Layout layout, Progress progress);
+    Optional<Part> fold(
+        Team ranges, ShareSource cut, Layout layout, Pairs.Watcher watcher, Progress progress);
 
     /** Hears that the layout is of no more use, which the next preparation will then find too. */
     default void discard() {}
@@ -57,24 +63,30 @@ public final class Shares {
     progress.stage("names");
     if (layout != null) {
       try {
-        Share share = onLayout(ranges, cut, layout, standing, progress);
+        Share share = onLayout(ranges, cut, layout, standing, listener.watcher(), progress);
         listener.numbered(
             share.vertexOfId(), share.live(), share.pieceStarts(), share.pairs().vertices());
         return share;
       } catch (Places.Outgrown _) {
- if (standing != null) standing.discard();
+        if (standing != null) standing.discard();
         LoggerFactory.getLogger(Shares.class)
             .info("the graph has changed too much for its layout, so this round makes its own");
       }
     }
-    return new Founding(cut, false, layout == null ? 0 : layout.districts()).build(ranges, listener, progress);
+    return new Founding(cut, false, layout == null ? 0 : layout.districts())
+        .build(ranges, listener, progress);
   }
 
   private static Share onLayout(
-      Team ranges, ShareSource cut, Layout layout, @Nullable Folder standing, Progress progress) {
+      Team ranges,
+      ShareSource cut,
+      Layout layout,
+      @Nullable Folder standing,
+      Pairs.Watcher watcher,
+      Progress progress) {
     expect(progress, cut.accounts(), layout.plan(), layout.pairs());
     Optional<Part> folded =
-        standing == null ? Optional.empty() : standing.fold(ranges, cut, layout, progress);
+        standing == null ? Optional.empty() : standing.fold(ranges, cut, layout, watcher, progress);
     Part part = folded.orElseGet(() -> Reading.of(ranges, cut, layout.open(cut), progress));
     try {
       long[] inside = {entries(part.pairs, Tile.INSIDE, _ -> true), folded.isEmpty() ? 1 : 0};

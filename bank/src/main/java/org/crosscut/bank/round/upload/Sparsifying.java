@@ -5,11 +5,13 @@ import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
+import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.spectral.sparsify.Rates;
 import org.crosscut.spectral.sparsify.Sample;
 import org.crosscut.spectral.sparsify.Sparsifier;
 import org.crosscut.spectral.sparsify.boundary.Peers;
+import org.crosscut.spectral.sparsify.slow.Forework;
 
 /** From a share to its upload: resistances, classes, the sample and its coding. */
 public final class Sparsifying {
@@ -31,17 +33,29 @@ public final class Sparsifying {
 
   private Sparsifying() {}
 
+  /** As {@link Sparsifier#begin}. */
+  public static Forework begin(Pairs share, Greeting greeting, RoundSpec spec, int bank) {
+    return Sparsifier.begin(share, seed(greeting, spec, bank));
+  }
+
+  /** The greeting has the round's key. The same sample twice would link pseudonyms. */
+  private static long seed(Greeting greeting, RoundSpec spec, int bank) {
+    return Hashing.mix(spec.seed(), bank, greeting.coins());
+  }
+
   /**
    * The step that speaks with the peers, and sends the roster. Collective.
    *
-   * @param greeting has the round's key. The same sample twice would link pseudonyms.
+   * @param begun for the share's pairs
    */
-  public static Rates rates(Share share, Greeting greeting, Post post, Progress progress) {
+  public static Rates rates(
+      Share share, Forework begun, Greeting greeting, Post post, Progress progress) {
     RoundSpec spec = post.spec();
     Peers peers =
         new OtherBanks(spec.hub(), post.bank(), share.ghostBank(), post, share.pairs().tiles());
-    long seed = Hashing.mix(spec.seed(), post.bank(), greeting.coins());
-    return Sparsifier.rates(share.pairs(), peers, aim(spec, accounts(share)), seed, progress);
+    long seed = seed(greeting, spec, post.bank());
+    return Sparsifier.rates(
+        share.pairs(), begun, peers, aim(spec, accounts(share)), seed, progress);
   }
 
   /** The step that sends the sample. Collective. */

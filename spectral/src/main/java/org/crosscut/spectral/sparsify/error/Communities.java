@@ -4,10 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Indices;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
@@ -39,7 +40,7 @@ final class Communities implements Scan {
   private Chosen candidates;
   private int @Nullable [] ghosts;
 
-  /** {@code noise} is that of {@link Noise#around}. */
+  /** {@code noise} is that of {@link Noise#around}. Collective. */
   Communities(Tiles tiles, Diagonal diagonal, Remoteness remoteness, char[] noise) {
     IntUnaryOperator cost = remoteness.slow()::neighbours;
     long entries = remoteness.entries();
@@ -48,18 +49,21 @@ final class Communities implements Scan {
             remoteness.remoteEntries(),
             (long) (LEAST_REMOTE_PART * entries),
             (long) (Remoteness.MOST_REMOTE_PART * entries));
-    float remote = Largest.threshold(tiles.own(), remoteness::of, cost, remoteEntries);
+    float remote = Largest.threshold(tiles, remoteness::of, cost, remoteEntries);
     float noisy =
         Largest.threshold(
-            tiles.own(), v -> Magnitudes.value(noise[v]), cost, (long) (NOISIEST_PART * entries));
+            tiles, v -> Magnitudes.value(noise[v]), cost, (long) (NOISIEST_PART * entries));
     this.tiles = tiles;
     this.diagonal = diagonal;
-    this.candidates =
-        new Chosen(
-            Indices.where(
-                tiles.own(),
-                v -> remoteness.of(v) >= remote || Magnitudes.value(noise[v]) >= noisy),
-            tiles);
+    IntPredicate isCandidate =
+        v -> remoteness.of(v) >= remote || Magnitudes.value(noise[v]) >= noisy;
+    List<byte[]> byTile =
+        tiles.gather(tile ->
+            Packed.of(
+                IntStream.range(tiles.from(tile), Math.min(tiles.to(tile), tiles.own()))
+                    .filter(isCandidate)
+                    .toArray()));
+    this.candidates = new Chosen(Scan.joined(byTile.stream().map(Packed::ints).toList()), tiles);
   }
 
   /** Finds each member, and then its entries among the candidates. */

@@ -1,15 +1,20 @@
 package org.crosscut.spectral.sparsify.error;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Shared;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
  * Each vertex's sums, in one int. From the top it has G's degree with its ground (15 bits), H's
- * over that (12 bits), and the octave of its number of pairs (5 bits).
+ * over that (12 bits), and the octave of its number of pairs (5 bits). A rank has those of its
+ * tiles and their far ends, and must {@link #learn} any others.
  */
 final class Diagonal implements Scan {
   /**
@@ -96,11 +101,24 @@ final class Diagonal implements Scan {
 
   @Override
   public List<Shared> written() {
-    return List.of(Shared.of(codes));
+    return List.of(Shared.of(codes).atFarEnds());
   }
 
   @Override
   public void finish(List<int[]> byTile) {}
+
+  /** Gives every rank the codes of some vertices. Collective. */
+  void learn(int[] vertices) {
+    Tiles tiles = comparison.tiles();
+    if (tiles.team().size() == 1) return;
+    int[] mine =
+        Arrays.stream(vertices)
+            .filter(v -> tiles.isMine(tiles.tileOf(v)))
+            .flatMap(v -> IntStream.of(v, codes[v]))
+            .toArray();
+    int[] all = Collectives.allGather(tiles.team(), mine);
+    for (int at = 0; at < all.length; at += 2) codes[all[at]] = all[at + 1];
+  }
 
   /** By vertex. */
   int[] codes() {

@@ -1,8 +1,11 @@
 package org.crosscut.spectral.sparsify.error;
 
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /** Selects the items with the largest scores, by one histogram. */
@@ -24,20 +27,41 @@ final class Largest {
   private Largest() {}
 
   /** The positive score from which on the items' costs fit the budget. */
-  static float threshold(int items, Score score, IntUnaryOperator cost, long budget) {
+  private static float threshold(int items, Score score, IntUnaryOperator cost, long budget) {
+    return threshold(costOfBin(0, items, score, cost, budget), budget);
+  }
+
+  /** The same among a share's own accounts, of which each rank scores its own. Collective. */
+  static float threshold(Tiles tiles, Score score, IntUnaryOperator cost, long budget) {
+    double[] costOfBin = new double[BINS];
+    for (int district = 0; district < tiles.districts(); district++) {
+      if (!tiles.hasDistrict(district)) continue;
+      double[] some =
+          costOfBin(
+              tiles.firstAccount(district), tiles.firstAccount(district + 1), score, cost, budget);
+      Arrays.setAll(costOfBin, bin -> costOfBin[bin] + some[bin]);
+    }
+    // Whole numbers add up alike in any order.
+    return threshold(Collectives.sum(tiles.team(), costOfBin), budget);
+  }
+
+  private static double[] costOfBin(
+      int first, int end, Score score, IntUnaryOperator cost, long budget) {
     // One vast row must not shut out all below it.
     long mostCost = Math.max(1, budget / 16);
-    double[] costOfBin =
-        Parallel.sums(
-            items,
-            GRAIN,
-            BINS,
-            (from, to, into) -> {
-              for (int i = from; i < to; i++) {
-                int depth = TOP - (Magnitudes.level(score.of(i)) >>> DROPPED_BITS);
-                into[Math.clamp(depth, 0, BINS - 1)] += Math.min(mostCost, cost.applyAsInt(i));
-              }
-            });
+    return Parallel.sums(
+        end - first,
+        GRAIN,
+        BINS,
+        (from, to, into) -> {
+          for (int i = first + from; i < first + to; i++) {
+            int depth = TOP - (Magnitudes.level(score.of(i)) >>> DROPPED_BITS);
+            into[Math.clamp(depth, 0, BINS - 1)] += Math.min(mostCost, cost.applyAsInt(i));
+          }
+        });
+  }
+
+  private static float threshold(double[] costOfBin, long budget) {
     int depth = 0;
     for (double spent = 0; depth < BINS - 2; depth++) {
       spent += costOfBin[depth + 1];

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
-import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -41,7 +40,7 @@ final class Noise implements Scan {
     this.around = new char[tiles.own()];
   }
 
-  /** By own account, a brief. */
+  /** By own account of this rank, a brief. */
   char[] around() {
     return around;
   }
@@ -103,11 +102,6 @@ final class Noise implements Scan {
       entries += pairs;
     }
     return step * Math.min(allLow, allHigh) / Math.max(RUN_ROWS, entries);
-  }
-
-  @Override
-  public List<Shared> written() {
-    return List.of(Shared.of(around));
   }
 
   @Override

@@ -19,7 +19,9 @@ final class Ripples implements Scan, Leads {
   /** A region has this many times the entries that a hop follows for its side. */
   private static final int HOPS_A_REGION = 8;
 
-  /** A push is its side, its vertex and the bits of its force. */
+  /**
+   * A push is its vertex, inverted on the upward side, that one's code and the bits of its force.
+   */
   private static final int FIELDS = 3;
 
   private final Comparison comparison;
@@ -32,11 +34,12 @@ final class Ripples implements Scan, Leads {
   /** For each side of each source, what the next hop passes on. */
   private float[] moved = {};
 
-  /** The first hop passes on all suspects, however long their rows are. */
+  /** The first hop passes on all suspects, however long their rows are. Collective. */
   Ripples(Comparison comparison, Diagonal diagonal, int[][] suspects, float limit) {
     this.comparison = comparison;
     this.diagonal = diagonal;
     this.limit = limit;
+    diagonal.learn(Scan.joined(List.of(suspects)));
     for (int side = 0; side < Comparison.SIDES; side++) {
       for (int v : suspects[side]) {
         sides.get(side).add(v, 1 / Math.sqrt(diagonal.degree(v)));
@@ -79,8 +82,8 @@ final class Ripples implements Scan, Leads {
     for (int side = 0; side < Comparison.SIDES; side++) {
       float value = moved[Comparison.SIDES * sources.place(v) + side];
       if (value != 0) {
-        pushes.add(side);
-        pushes.add(other);
+        pushes.add(other ^ -side);
+        pushes.add(diagonal.codes()[other]);
         pushes.add(
             Float.floatToRawIntBits(
                 value * StarSums.force(limit, Comparison.sign(side), weight, change)));
@@ -92,7 +95,9 @@ final class Ripples implements Scan, Leads {
   public void finish(List<int[]> byTile) {
     for (int[] pushes : byTile) {
       for (int at = 0; at < pushes.length; at += FIELDS) {
-        follow(pushes[at], pushes[at + 1], Float.intBitsToFloat(pushes[at + 2]));
+        int v = Math.max(pushes[at], ~pushes[at]);
+        diagonal.codes()[v] = pushes[at + 1];
+        follow(pushes[at] >>> 31, v, Float.intBitsToFloat(pushes[at + 2]));
       }
     }
     sources =

@@ -111,6 +111,7 @@ final class Searches {
       comparison.pass(ripples, cuts, communities);
       comparison.pass(ripples, communities);
       remote = communities.regions();
+      diagonal.learn(Scan.joined(remote));
     } else {
       comparison.pass(ripples, cuts.ghosts());
       comparison.pass(ripples, cuts);
@@ -156,6 +157,7 @@ final class Searches {
   }
 
   private void searchEverywhere() {
+    comparison.tiles().share(diagonal.codes());
     WideSearch wide =
         new WideSearch(comparison, diagonal, limit, Start.atSuspects(diagonal, suspects(), seed));
     wide.run(WIDE_STEPS);

@@ -67,7 +67,7 @@ final class WideSearch implements Leads {
                       advance(v, sums, at, low, high, into);
                     }
                   },
-                  Shared.of(previous));
+                  Shared.of(previous).atFarEnds());
       for (int side = 0; side < Comparison.SIDES && current.length > 0; side++) {
         error[side] =
             Math.max(
@@ -78,6 +78,7 @@ final class WideSearch implements Leads {
       current = next;
     }
     previous = new int[0];
+    comparison.tiles().share(current);
   }
 
   /** A Laplacian is at most twice its diagonal, which bounds how negative the form can be. */

@@ -4,7 +4,6 @@ import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Halo;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.Shared;
 import org.crosscut.graph.pairs.Tile;
 
 /**
@@ -15,41 +14,34 @@ import org.crosscut.graph.pairs.Tile;
  *     those of its tiles and their far ends.
  * @param ofOwn by own account, the weight that leaves its tile, above the number of its pairs with
  *     other own accounts. A rank has only those of its own tiles.
- * @param first the vertex that the methods know as zero
  */
-public record Degrees(int[] parts, int[] ofOwn, int first) {
+public record Degrees(int[] parts, int[] ofOwn) {
   /** Leaves room for one more addition. */
   private static final float LARGEST_SUM = Float.MAX_VALUE / 4;
 
   /** A vertex's running figures: the bits of its heaviest pair and of the rest, and a count. */
   private static final int FIGURES = 3;
 
-  /** Collective. */
-  public static Degrees of(Pairs share) {
-    Degrees degrees = new Degrees(new int[share.vertices()], new int[share.own()], 0);
-    share.pass(degrees::sum, Shared.of(degrees.parts).atFarEnds());
-    return degrees;
-  }
-
-  /** The same for accounts that are numbered from this one. */
-  public Degrees from(int account) {
-    return new Degrees(parts, ofOwn, account);
+  /** With no tile summed yet. */
+  public Degrees(Pairs share) {
+    this(new int[share.vertices()], new int[share.own()]);
   }
 
   public float of(int v) {
-    int both = parts[first + v];
+    int both = parts[v];
     return Magnitudes.value(both >>> Character.SIZE) + Magnitudes.value((char) both);
   }
 
   public float leavingTile(int account) {
-    return Magnitudes.value(ofOwn[first + account] >>> Character.SIZE);
+    return Magnitudes.value(ofOwn[account] >>> Character.SIZE);
   }
 
   public float innerPairs(int account) {
-    return Magnitudes.value((char) ofOwn[first + account]);
+    return Magnitudes.value((char) ofOwn[account]);
   }
 
-  private void sum(Tile tile) {
+  /** Sums one tile, and finds its halo. */
+  public void sum(Tile tile) {
     int from = tile.from();
     int[] figures = new int[FIGURES * (tile.to() - from)];
     double[] leaving = new double[tile.isOfGhosts() ? 0 : tile.to() - from];

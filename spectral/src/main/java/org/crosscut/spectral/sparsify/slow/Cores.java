@@ -1,15 +1,10 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.Pool;
-import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -40,10 +35,18 @@ final class Cores {
     }
   }
 
-  private final List<Core> all = new ArrayList<>();
-  private final List<Stretch> stretches;
+  /**
+   * What one stretch has, with its accounts and nodes numbered from zero.
+   *
+   * @param figures of its loose accounts and of each core, and then its quantum and its nodes
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Found(int from, double[] figures, int[] codes, char[] within) {}
 
-  /** By stretch, and then the number of nodes. */
+  private final List<Core> all = new ArrayList<>();
+
+  // By stretch, and then their number.
+  private final int[] firstAccount;
   private final int[] firstNode;
 
   /** By account, its node above a one for a member. */
@@ -54,69 +57,62 @@ final class Cores {
 
   private double allEntries;
 
-  Cores(Pairs share, Degrees degrees, long seed) {
-    this.stretches = Stretch.of(share);
-    this.firstNode = new int[stretches.size() + 1];
-    this.codes = new int[share.own()];
-    this.within = new char[share.own()];
-    int largestTile = new Layers(share).largestTile();
-    Pool<CoreSearch> searches = new Pool<>(() -> new CoreSearch(largestTile));
-    double[][] found = new double[stretches.size()][];
-    int[] longFirst = IntStream.range(0, found.length).toArray();
-    IntArrays.stableSort(
-        longFirst,
-        IntComparator.comparingInt(i -> -Math.max(largestTile, stretches.get(i).accounts())));
-    Parallel.forEach(
-        found.length,
-        i -> {
-          Stretch stretch = stretches.get(longFirst[i]);
-          Function<CoreSearch, double[]> body = search -> search(stretch, degrees, search, seed);
-          found[longFirst[i]] =
-              stretch.accounts() > largestTile
-                  ? body.apply(new CoreSearch(stretch.accounts()))
-                  : searches.lend(body);
-        });
-    for (int i = 0; i < found.length; i++) {
-      list(i, found[i]);
+  /** Accounts are numbered from {@code offset}. Those before the first stretch share node zero. */
+  Cores(List<Found> stretches, int offset) {
+    int end = stretches.getLast().from + stretches.getLast().codes.length;
+    this.firstAccount =
+        IntStream.concat(stretches.stream().mapToInt(Found::from), IntStream.of(end))
+            .map(v -> v - offset)
+            .toArray();
+    this.firstNode = new int[firstAccount.length];
+    this.codes = new int[end - offset];
+    this.within = new char[codes.length];
+    firstNode[0] = Math.min(1, firstAccount[0]);
+    for (int i = 0; i < stretches.size(); i++) {
+      list(i, stretches.get(i).figures);
     }
     Parallel.forEach(
-        found.length,
+        stretches.size(),
         i -> {
-          int offset = firstNode[i] << 1;
-          for (int v = stretches.get(i).from(), to = stretches.get(i).to(); v < to; v++) {
-            codes[v] += offset;
+          Found its = stretches.get(i);
+          System.arraycopy(its.within, 0, within, firstAccount[i], its.within.length);
+          for (int v = 0, first = firstAccount[i], shift = firstNode[i] << 1;
+              v < its.codes.length;
+              v++) {
+            codes[first + v] = its.codes[v] + shift;
           }
         });
   }
 
-  private double[] search(Stretch stretch, Degrees degrees, CoreSearch search, long seed) {
-    int cores = search.search(stretch, degrees, Hashing.mix(seed, stretch.firstTile()));
-    double[] figures = describe(stretch.from(), stretch.to(), degrees, search, cores);
-    // The accounts before a district have no pair in it, whatever their degrees say.
-    figures[ENTRIES] *= Math.min(1, stretch.ends());
-    return figures;
+  /**
+   * A search among fewer accounts takes milliseconds as it is, which is less than compiling the one
+   * for cores. Tests lower the limit by the system property.
+   */
+  static boolean areSoughtAmong(int accounts) {
+    return accounts >= Integer.getInteger("crosscut.leastAccountsForCores", 1 << 12);
   }
 
-  /**
-   * Numbers a stretch's nodes from zero. Returns the figures of its loose accounts and of each
-   * core, and then its quantum and the number of its nodes.
-   */
-  private double[] describe(int from, int to, Degrees degrees, CoreSearch search, int cores) {
+  static Found find(Stretch stretch, Degrees degrees, CoreSearch search, long seed) {
+    int cores = search.search(stretch, degrees, seed);
+    int from = stretch.from();
+    int to = stretch.to();
+    int[] codes = new int[to - from];
+    char[] within = new char[to - from];
     double[] figures = new double[FIGURES * (cores + 2)];
     float factor = cores == 0 ? 0 : 1 / search.quantum();
     int nodes = 2 * cores;
     for (int v = from; v < to; v++) {
       int core = search.core[v - from];
       int isMember = Math.min(1, core);
-      codes[v] = nodes + (2 * (core - 1) - nodes & -isMember) << 1 | isMember;
+      codes[v - from] = nodes + (2 * (core - 1) - nodes & -isMember) << 1 | isMember;
       nodes += 1 - isMember;
-      within[v] = (char) (Magnitudes.brief(factor * search.variance[v - from]) & -isMember);
+      within[v - from] = (char) (Magnitudes.brief(factor * search.variance[v - from]) & -isMember);
       figures[FIGURES * core + VOLUME] += degrees.of(v);
       figures[FIGURES * core + ENTRIES] += degrees.innerPairs(v);
     }
     figures[figures.length - 2] = cores == 0 ? 0 : search.quantum();
     figures[figures.length - 1] = nodes;
-    return figures;
+    return new Found(from, figures, codes, within);
   }
 
   private void list(int stretch, double[] figures) {
@@ -143,15 +139,12 @@ final class Cores {
 
   /** Of nodes. */
   int count() {
-    return firstNode[stretches.size()];
+    return firstNode[firstNode.length - 1];
   }
 
-  /** For one tile of own accounts. */
-  Contraction contraction(int tile, PairsBuilder.Writer out) {
-    int place = 0;
-    while (stretches.get(place).endTile() <= tile) {
-      place++;
-    }
+  /** For the tile that begins at this own account. */
+  Contraction contraction(int account, PairsBuilder.Writer out) {
+    int place = Math.max(0, Indices.countBelow(firstAccount, account + 1) - 1);
     return new Contraction(firstNode[place], firstNode[place + 1], out);
   }
 

@@ -48,7 +48,8 @@ final class District {
   private final char[] local;
 
   /** Reads the district three times, and a skeleton of its {@link Quotient} some twenty times. */
-  District(Pairs share, int number, Degrees degrees, char[] local, long seed) {
+  District(Pairs share, int number, Forework begun, char[] local) {
+    long seed = begun.seed() + number;
     Pairs within = share.within(number);
     this.from = share.tiles().firstAccount(number);
     this.to = share.tiles().firstAccount(number + 1);
@@ -57,7 +58,7 @@ final class District {
     this.local = local;
     char[] here = offset == 0 ? local : Arrays.copyOfRange(local, offset, to);
     try (Quotient quotient =
-        Quotient.of(within, degrees.from(offset), here, Hashing.mix(seed, 0))) {
+        Quotient.of(within, () -> begun.cores(number, offset), here, Hashing.mix(seed, 0))) {
       quotient.passOnHidden();
       Search search = searchSkeleton(share, quotient, seed);
       Hierarchy hierarchy = search.boruvka.hierarchy();

@@ -1,7 +1,7 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import java.util.List;
-import org.crosscut.base.Hashing;
+import java.util.function.Supplier;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Columns;
@@ -9,7 +9,6 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
-import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -20,20 +19,13 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  */
 record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
     implements AutoCloseable {
-  /**
-   * A search among fewer takes milliseconds as it is, which is less than compiling the one for
-   * cores. Tests lower this by the system property.
-   */
-  private static final int LEAST_ACCOUNTS = 1 << 12;
-
-  private static final String LEAST_ACCOUNTS_PROPERTY = "crosscut.leastAccountsForCores";
 
   /** Those of a node. */
   private static final int USUAL_ENTRIES = 16;
 
-  static Quotient of(Pairs share, Degrees degrees, char[] local, long seed) {
-    if (share.own() >= Integer.getInteger(LEAST_ACCOUNTS_PROPERTY, LEAST_ACCOUNTS)) {
-      Cores cores = new Cores(share, degrees, Hashing.mix(seed, -1));
+  static Quotient of(Pairs share, Supplier<Cores> search, char[] local, long seed) {
+    if (Cores.areSoughtAmong(share.own())) {
+      Cores cores = search.get();
       if (cores.areWorthContracting()) {
         return contract(share, cores, local, seed);
       }
@@ -53,7 +45,7 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
           if (tile.isOfGhosts()) {
             Links.add(tile, nodes, seed, out);
           } else {
-            cores.contraction(tile.index(), out).add(tile, nodes.codes());
+            cores.contraction(tile.from(), out).add(tile, nodes.codes());
           }
         }
       });

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Shared;
@@ -47,11 +48,13 @@ public final class SlowResistances {
   /**
    * Collective.
    *
+   * @param begun with its degrees finished
    * @param local by own account, the brief of its local resistance
    */
-  public static SlowResistances estimate(Pairs share, Degrees degrees, char[] local, long seed) {
-    SlowResistances slow = new SlowResistances(share, local, seed);
-    slow.search(share, degrees);
+  public static SlowResistances estimate(Pairs share, Forework begun, char[] local) {
+    SlowResistances slow = new SlowResistances(share, local, begun.seed());
+    slow.search(share, begun);
+    Degrees degrees = begun.degrees();
     Tiles tiles = share.tiles();
     double[] bulks =
         tiles.sums(
@@ -66,9 +69,17 @@ public final class SlowResistances {
     return slow;
   }
 
-  /** Whether this rank has a district that was not searched here. */
-  public boolean lacksDistrict(Tiles tiles) {
-    return IntStream.range(0, districts.length).anyMatch(number -> lacks(tiles, number));
+  /**
+   * Searches the districts that ranks have taken over, and finds what their hosts did. Collective.
+   */
+  public void catchUp(Pairs share) {
+    boolean lacksAny =
+        IntStream.range(0, districts.length).anyMatch(number -> lacks(share.tiles(), number));
+    if (Collectives.max(share.team(), lacksAny ? 1 : 0) == 0) return;
+    try (Forework again = new Forework(share, seed)) {
+      var _ = again.finishDegrees();
+      search(share, again);
+    }
   }
 
   private boolean lacks(Tiles tiles, int number) {
@@ -77,11 +88,10 @@ public final class SlowResistances {
         && tiles.firstAccount(number) < tiles.firstAccount(number + 1);
   }
 
-  /** Searches those, and finds what any other rank would. */
-  public void search(Pairs share, Degrees degrees) {
+  private void search(Pairs share, Forework begun) {
     for (int number = 0; number < districts.length; number++) {
       if (lacks(share.tiles(), number)) {
-        districts[number] = new District(share, number, degrees, local, seed + number);
+        districts[number] = new District(share, number, begun, local);
       }
     }
   }

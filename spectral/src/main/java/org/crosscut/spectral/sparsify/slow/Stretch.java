@@ -1,8 +1,8 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.pairs.Pairs;
@@ -23,20 +23,25 @@ record Stretch(Pairs share, int firstTile, int endTile) {
   /** Two tiles are of one block if one has this part of its entries with the other. */
   private static final double LEAST_PART_BETWEEN = 0.15;
 
-  /** They cover the own accounts, in order. */
-  static List<Stretch> of(Pairs share) {
+  /**
+   * The one that begins at a tile of own accounts. It ends with its district, if not before.
+   *
+   * @return empty if that depends on a tile that cannot be read yet
+   */
+  static Optional<Stretch> at(Pairs share, int first, IntPredicate isWritten) {
     Tiles tiles = share.tiles();
-    List<Stretch> all = new ArrayList<>();
-    for (int first = 0, end = 1; tiles.from(first) < tiles.own(); first = end++) {
-      while (tiles.to(first) - tiles.from(first) >= LEAST_CUT_TILE
-          && tiles.from(end) < tiles.own()
-          && tiles.to(end) - tiles.from(first) <= MOST_ACCOUNTS
-          && goesOn(share, end)) {
-        end++;
-      }
-      all.add(new Stretch(share, first, end));
+    int last = tiles.firstAccount(tiles.districtOf(first) + 1);
+    if (!isWritten.test(first)) return Optional.empty();
+    int end = first + 1;
+    for (;
+        tiles.to(first) - tiles.from(first) >= LEAST_CUT_TILE
+            && tiles.from(end) < last
+            && tiles.to(end) - tiles.from(first) <= MOST_ACCOUNTS;
+        end++) {
+      if (!isWritten.test(end)) return Optional.empty();
+      if (!goesOn(share, end)) break;
     }
-    return all;
+    return Optional.of(new Stretch(share, first, end));
   }
 
   private static boolean goesOn(Pairs share, int next) {

@@ -17,6 +17,7 @@ import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.Previews;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.rows.Degrees;
+import org.crosscut.spectral.sparsify.slow.Forework;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -79,9 +80,10 @@ class DrawTest {
   }
 
   private Ends ends() {
-    Degrees degrees = Degrees.of(share);
+    Forework begun = new Forework(share, 1);
+    Degrees degrees = begun.finishDegrees();
     char[] local = LocalResistances.of(share, degrees);
-    SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
+    SlowResistances slow = SlowResistances.estimate(share, begun, local);
     Peers nobody = new Banks(ACCOUNTS, payments(), _ -> 0).nobody();
     return Ends.of(share, slow, local, nobody, BUDGET, degrees.parts());
   }

@@ -17,6 +17,7 @@ import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Crossing;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.rows.Degrees;
+import org.crosscut.spectral.sparsify.slow.Forework;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 import org.junit.jupiter.api.Test;
 
@@ -72,9 +73,10 @@ class FitTest {
   @Test
   void payersHeapNoWeightOnAGhostAndTheBoundaryKeepsItsOwn() {
     try (Pairs share = Graphs.pairsOf(Team.SOLO, OWN, VERTICES, 6_000, List.of(payments()))) {
-      Degrees degrees = Degrees.of(share);
+      Forework begun = new Forework(share, 1);
+      Degrees degrees = begun.finishDegrees();
       char[] local = LocalResistances.of(share, degrees);
-      SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
+      SlowResistances slow = SlowResistances.estimate(share, begun, local);
       Ends ends = Ends.of(share, slow, local, new Vouching(), BUDGET, degrees.parts());
       CrossBankBound bound = ends.bound();
       try (Draw draw = new Draw(share, ends, 1)) {

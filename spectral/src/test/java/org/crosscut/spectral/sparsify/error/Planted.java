@@ -12,7 +12,6 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.Budget;
-import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.slow.Shares;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -77,7 +76,7 @@ record Planted(int districts, int own, int vertices, EdgeList exact, EdgeList ke
   private Remoteness remoteness(Comparison comparison) {
     char[] local = Shares.local(vertices, exact);
     SlowResistances slow =
-        SlowResistances.estimate(comparison.exact(), Degrees.of(comparison.exact()), local, 1);
+        SlowResistances.estimate(comparison.exact(), Shares.begun(comparison.exact()), local);
     return Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1));
   }
 

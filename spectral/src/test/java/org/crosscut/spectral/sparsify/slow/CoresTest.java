@@ -37,7 +37,7 @@ class CoresTest {
       assertEquals(3, cores.all().size());
       assertTrue(cores.count() < 0.15 * share.own(), cores.count() + " nodes");
       SlowResistances slow = estimate(share);
-      Degrees degrees = Degrees.of(share);
+      Degrees degrees = Shares.begun(share).degrees();
       assertTrue(IntStream.range(0, share.own()).allMatch(v -> Float.isFinite(slow.toBulk(v))));
       int remote = Indices.where(share.own(), v -> slow.toBulk(v) * degrees.of(v) > 0.1).length;
       assertTrue(remote < 0.1 * share.own(), remote + " are remote");
@@ -176,12 +176,12 @@ class CoresTest {
   }
 
   private static Cores cores(Pairs share) {
-    return new Cores(share, Degrees.of(share), 1);
+    return Shares.begun(share).cores(0, 0);
   }
 
   private static SlowResistances estimate(Pairs share) {
-    Degrees degrees = Degrees.of(share);
-    return SlowResistances.estimate(share, degrees, LocalResistances.of(share, degrees), 1);
+    Forework begun = Shares.begun(share);
+    return SlowResistances.estimate(share, begun, LocalResistances.of(share, begun.degrees()));
   }
 
   private static float between(Pairs share, SlowResistances slow, int u, int v) {

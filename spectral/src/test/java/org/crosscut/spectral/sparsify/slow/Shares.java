@@ -40,6 +40,13 @@ public final class Shares {
         new Tiles(team, own, starts, district), team.rank() == 0 ? List.of(edges) : List.of());
   }
 
+  /** With its degrees finished. Collective. */
+  public static Forework begun(Pairs share) {
+    Forework begun = new Forework(share, 1);
+    var _ = begun.finishDegrees();
+    return begun;
+  }
+
   /** Other pairs on the same tiles. Collective. */
   public static Pairs beside(Pairs share, EdgeList edges) {
     return Graphs.pairsOf(share.tiles(), share.team().rank() == 0 ? List.of(edges) : List.of());

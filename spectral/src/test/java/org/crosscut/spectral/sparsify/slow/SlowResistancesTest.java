@@ -22,7 +22,6 @@ import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.components.DisjointSets;
-import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -249,7 +248,7 @@ class SlowResistancesTest {
 
   private static SlowResistances estimate(Pairs share, EdgeList edges) {
     return SlowResistances.estimate(
-        share, Degrees.of(share), Shares.local(share.vertices(), edges), 1);
+        share, Shares.begun(share), Shares.local(share.vertices(), edges));
   }
 
   /** The slow resistances of all entries in the tiles of ghosts, or in the others. */
