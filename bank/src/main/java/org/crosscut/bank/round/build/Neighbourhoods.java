@@ -3,6 +3,7 @@ package org.crosscut.bank.round.build;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
@@ -28,6 +29,7 @@ final class Neighbourhoods {
   /** A step moves a third of the accounts, so that news travels within a sweep. */
   private static final int STEPS_BEFORE_MERGING = 5;
 
+  private static final int SWEEPS_THROUGH_GHOSTS = 2;
   private static final int HUB_IN_MEAN_DEGREES = 16;
 
   /** A first label has its account's class of {@link Degrees}, up to this, above random bits. */
@@ -72,7 +74,60 @@ final class Neighbourhoods {
       if (step >= STEPS_BEFORE_MERGING) lastSweep.add(moves);
     }
     lastSweep.forEach(moves -> move(moves, id -> degree[id] > hubs));
-    join();
+    if (areMostPairsWithGhosts()) {
+      voteThroughGhosts(hubs);
+    } else {
+      join(rows -> rows.ofAccounts(label));
+    }
+  }
+
+  /** Two thirds of them, that is. */
+  private boolean areMostPairsWithGhosts() {
+    Parallel.RangeSum lead =
+        (from, to) -> {
+          long sum = 0;
+          for (int id = from; id < to; id++) {
+            sum += degree[id] == 0 ? 0 : Degrees.of(degree[id]) * (holders.isOwn(id) ? -1L : 2L);
+          }
+          return sum;
+        };
+    return Parallel.sum(label.length, GRAIN, lead) > 0;
+  }
+
+  /**
+   * The few inner pairs have left many accounts astray. So ghosts take the labels of payers that
+   * are drawn at random, and those count as votes.
+   */
+  private void voteThroughGhosts(byte hubs) {
+    for (int sweep = 0; ; sweep++) {
+      int draw = sweep;
+      join(rows -> underLots(rows, draw));
+      boolean isLast = sweep == SWEEPS_THROUGH_GHOSTS;
+      forIds((from, to) -> {
+        for (int id = from; id < to; id++) {
+          boolean isSilent = !isLast && degree[id] > hubs && !holders.isOwn(id);
+          label[id] = isSilent ? NONE : label[id] & (1 << TAG_BITS) - 1;
+        }
+      });
+      if (isLast) return;
+      Fragments.mergeInPlace(
+          payments.ofSample(Fragments.sampledPart(payments.pairs()), this::ends), label);
+      for (int third = 0; third < Filing.THIRDS; third++)
+        move(payments.ofThird(third, this::vote), _ -> true);
+    }
+  }
+
+  /**
+   * The payers' tags, each below a random number. High ones are rare, so the highest is seldom
+   * tied.
+   */
+  private int[] underLots(RowBatch rows, int draw) {
+    int[] keys = rows.ofAccounts(label);
+    for (int row = 0; row < keys.length; row++) {
+      float lot = (float) Hashing.unit(Hashing.mix(draw, holders.hash(rows.account[row]), 2));
+      keys[row] = Degrees.classOf(1 / lot) << TAG_BITS | keys[row] & (1 << TAG_BITS) - 1;
+    }
+    return keys;
   }
 
   private boolean isOwnVertex(int id) {
@@ -157,13 +212,13 @@ final class Neighbourhoods {
         });
   }
 
-  /** Each unsettled account takes the highest label among its payers. */
-  private void join() {
+  /** Each unsettled account takes the highest of its payers' numbers as its label. */
+  private void join(Function<RowBatch, int[]> numbers) {
     forIds((from, to) -> {
       for (int id = from; id < to; id++) highest[id] = settled[id] ? Integer.MAX_VALUE : NONE;
     });
     Pool<Raiser> raisers = new Pool<>(() -> new Raiser(highest));
-    payments.forSample(1, rows -> raisers.use(each -> each.raise(rows, rows.ofAccounts(label))));
+    payments.forSample(1, rows -> raisers.use(each -> each.raise(rows, numbers.apply(rows))));
     forIds((from, to) -> {
       for (int id = from; id < to; id++) {
         label[id] = settled[id] || highest[id] == NONE ? label[id] : highest[id];

@@ -27,7 +27,7 @@ final class Largest {
   private Largest() {}
 
   /** The positive score from which on the items' costs fit the budget. */
-  private static float threshold(int items, Score score, IntUnaryOperator cost, long budget) {
+  static float threshold(int items, Score score, IntUnaryOperator cost, long budget) {
     return threshold(costOfBin(0, items, score, cost, budget), budget);
   }
 

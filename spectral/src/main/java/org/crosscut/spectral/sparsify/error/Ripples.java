@@ -67,35 +67,66 @@ final class Ripples implements Scan, Leads {
     if (sources.hasNone(from, to)) {
       return SKIP;
     }
-    IntArrayList pushes = new IntArrayList();
+    Pushes pushes = new Pushes();
     Chunks push =
         (tile, isKept) ->
             sources.visit(
                 tile,
                 (v, other, weight) ->
                     push(v, other, isKept ? 0 : weight, isKept ? weight : -weight, pushes));
-    return new Reader(true, push, pushes::toIntArray, sources);
+    return new Reader(true, push, pushes.list::toIntArray, sources);
   }
 
   /** A force is linear, so the share's pair and the sample's each give their part. */
-  private void push(int v, int other, float weight, float change, IntArrayList pushes) {
+  private void push(int v, int other, float weight, float change, Pushes pushes) {
     for (int side = 0; side < Comparison.SIDES; side++) {
       float value = moved[Comparison.SIDES * sources.place(v) + side];
       if (value != 0) {
-        pushes.add(other ^ -side);
-        pushes.add(diagonal.codes()[other]);
         pushes.add(
-            Float.floatToRawIntBits(
-                value * StarSums.force(limit, Comparison.sign(side), weight, change)));
+            side, other, value * StarSums.force(limit, Comparison.sign(side), weight, change));
       }
     }
+  }
+
+  /** One tile's. Of a merchant's millions it keeps the strongest, more than a region could hold. */
+  private final class Pushes {
+    final IntArrayList list = new IntArrayList();
+    private final int most = Region.entries(comparison) / 2;
+    private float leastMass;
+
+    void add(int side, int v, float force) {
+      if (leastMass > 0 && mass(v, force) < leastMass) return;
+      list.add(v ^ -side);
+      list.add(diagonal.codes()[v]);
+      list.add(Float.floatToRawIntBits(force));
+      if (list.size() >= FIELDS * most) thin();
+    }
+
+    private float mass(int v, float force) {
+      return diagonal.mass(v, force / diagonal.degree(v));
+    }
+
+    private void thin() {
+      int[] all = list.toIntArray();
+      Largest.Score mass =
+          i -> mass(vertexIn(all[FIELDS * i]), Float.intBitsToFloat(all[FIELDS * i + 2]));
+      leastMass = Largest.threshold(most, mass, _ -> 1, most / 2);
+      list.clear();
+      for (int i = 0; i < most && list.size() < FIELDS * (most - most / 4); i++) {
+        if (mass.of(i) >= leastMass) list.addElements(list.size(), all, FIELDS * i, FIELDS);
+      }
+    }
+  }
+
+  private static int vertexIn(int field) {
+    return Math.max(field, ~field);
   }
 
   @Override
   public void finish(List<int[]> byTile) {
     for (int[] pushes : byTile) {
       for (int at = 0; at < pushes.length; at += FIELDS) {
-        int v = Math.max(pushes[at], ~pushes[at]);
+        int v = vertexIn(pushes[at]);
         diagonal.codes()[v] = pushes[at + 1];
         follow(pushes[at] >>> 31, v, Float.intBitsToFloat(pushes[at + 2]));
       }

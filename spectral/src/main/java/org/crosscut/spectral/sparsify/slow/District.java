@@ -57,8 +57,10 @@ final class District {
     this.hasBorder = share.tiles().districts() > 1;
     this.local = local;
     char[] here = offset == 0 ? local : Arrays.copyOfRange(local, offset, to);
-    try (Quotient quotient =
-        Quotient.of(within, () -> begun.cores(number, offset), here, Hashing.mix(seed, 0))) {
+    try (Pairs strays = Strays.of(share, number, offset);
+        Quotient quotient =
+            Quotient.of(
+                within, strays, () -> begun.cores(number, offset), here, Hashing.mix(seed, 0))) {
       quotient.passOnHidden();
       Search search = searchSkeleton(share, quotient, seed);
       Hierarchy hierarchy = search.boruvka.hierarchy();

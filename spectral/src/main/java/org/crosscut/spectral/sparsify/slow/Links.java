@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.slow;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
@@ -35,20 +36,21 @@ final class Links {
     this.seed = seed;
   }
 
-  static Pairs of(Pairs share, long seed) {
-    Nodes nodes = Nodes.alone(0);
-    return share.derive((tile, out) -> {
-      if (tile.isOfGhosts()) {
-        add(tile, nodes, seed, out);
-      }
-    });
-  }
-
-  /** Those of a tile of ghosts, between their payers' nodes. */
-  static void add(Tile tile, Nodes nodes, long seed, PairsBuilder.Writer out) {
-    TileRows rows = tile.rows();
-    nodes.codeInPlace(rows.target());
-    new Links(out, seed).eliminate(rows);
+  /** Those of the ghosts of some files, between their payers' nodes. */
+  static void addAll(List<Pairs> files, Nodes nodes, long seed, PairsBuilder into) {
+    for (int file = 0; file < files.size(); file++) {
+      long its = seed + file;
+      files
+          .get(file)
+          .pass(tile -> {
+            if (!tile.isOfGhosts() || tile.entries(Tile.ALL) == 0) return;
+            TileRows rows = tile.rows();
+            nodes.codeInPlace(rows.target());
+            try (PairsBuilder.Writer out = into.writer()) {
+              new Links(out, its).eliminate(rows);
+            }
+          });
+    }
   }
 
   private void eliminate(TileRows rows) {
@@ -93,7 +95,7 @@ final class Links {
       pairs[i] = Heaviest.of(rows.weight()[first + i], first + i);
     }
     if (length > FEW) {
-      LongArrays.quickSort(pairs, 0, length);
+      LongArrays.radixSort(pairs, 0, length);
     } else {
       System.arraycopy(pairs, 0, unsorted, 0, length);
       for (int i = 0; i < length; i++) {

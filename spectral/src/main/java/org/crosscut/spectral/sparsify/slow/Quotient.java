@@ -13,7 +13,7 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
  * The graph in which slow modes and weak cuts are searched for: a district with its {@link Cores}
- * contracted, and {@link Links} in place of its ghosts.
+ * contracted, and {@link Links} in place of its ghosts and its {@link Strays}.
  *
  * @param local by node, the brief of its local resistance
  */
@@ -23,30 +23,32 @@ record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
   /** Those of a node. */
   private static final int USUAL_ENTRIES = 16;
 
-  static Quotient of(Pairs share, Supplier<Cores> search, char[] local, long seed) {
+  static Quotient of(Pairs share, Pairs strays, Supplier<Cores> search, char[] local, long seed) {
     if (Cores.areSoughtAmong(share.own())) {
       Cores cores = search.get();
       if (cores.areWorthContracting()) {
-        return contract(share, cores, local, seed);
+        return contract(share, strays, cores, local, seed);
       }
     }
-    return new Quotient(
-        new Layers(share, Links.of(share, seed)), Nodes.alone(share.own()), List.of(), local);
+    Nodes nodes = Nodes.alone(share.own());
+    try (PairsBuilder links = new PairsBuilder(share.tiles())) {
+      Links.addAll(List.of(share, strays), nodes, seed, links);
+      return new Quotient(new Layers(share, links.build()), nodes, List.of(), local);
+    }
   }
 
-  private static Quotient contract(Pairs share, Cores cores, char[] local, long seed) {
+  private static Quotient contract(
+      Pairs share, Pairs strays, Cores cores, char[] local, long seed) {
     Nodes nodes = cores.nodes();
     int count = cores.count();
     char[] ofNodes = localOfNodes(count, nodes, cores.all(), local);
     Tiles tiles = Tiles.cut(share.team(), count, count, _ -> USUAL_ENTRIES, _ -> true);
     try (PairsBuilder builder = new PairsBuilder(tiles)) {
+      Links.addAll(List.of(share, strays), nodes, seed, builder);
       share.pass(tile -> {
+        if (tile.isOfGhosts()) return;
         try (PairsBuilder.Writer out = builder.writer()) {
-          if (tile.isOfGhosts()) {
-            Links.add(tile, nodes, seed, out);
-          } else {
-            cores.contraction(tile.from(), out).add(tile, nodes.codes());
-          }
+          cores.contraction(tile.from(), out).add(tile, nodes.codes());
         }
       });
       try (PairsBuilder.Writer out = builder.writer()) {

@@ -160,7 +160,7 @@ final class Reunion {
         if (ofHome != ofPayer) across[ofHome * crossing.length + ofPayer] += tile.weight[i];
         if (members.oneIfHas(home) > 0
             && members.oneIfHas(payer) > 0
-            && (ofHome != tile.district() || ofPayer != ofHome)
+            && ofHome != ofPayer
             && pieceOf(home) != pieceOf(payer)) {
           into.addTo(key(pieceOf(home), pieceOf(payer)), tile.weight[i]);
           into.addTo(key(pieceOf(payer), pieceOf(home)), tile.weight[i]);

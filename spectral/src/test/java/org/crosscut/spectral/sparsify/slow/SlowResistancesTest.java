@@ -20,6 +20,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.components.DisjointSets;
 import org.junit.jupiter.api.Test;
@@ -135,7 +136,7 @@ class SlowResistancesTest {
       edges.add(i % own, own + i / own, weights[i % own]);
     }
     try (Pairs share = Shares.of(Team.SOLO, own, own + ghosts, edges);
-        Pairs links = Links.of(share, 1)) {
+        Pairs links = links(share)) {
       EdgeList found = Graphs.edgesOf(links).getFirst();
       assertEquals(own * (own - 1) / 2, found.size());
       for (int i = 0; i < found.size(); i++) {
@@ -243,6 +244,13 @@ class SlowResistancesTest {
     try (Pairs share = Shares.divided(team, own, vertices, edges);
         Pairs sample = Shares.beside(share, kept)) {
       return Bridges.find(share, List.of(sample));
+    }
+  }
+
+  private static Pairs links(Pairs share) {
+    try (PairsBuilder links = new PairsBuilder(share.tiles())) {
+      Links.addAll(List.of(share), Nodes.alone(0), 1, links);
+      return links.build();
     }
   }
 
