@@ -1,7 +1,6 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.crosscut.base.Refusal;
 import org.crosscut.base.files.Disk;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * districts in the order of their names.
  */
 final class Copier {
+  private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final Duration TICK = Duration.ofSeconds(2);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
 
@@ -30,7 +31,7 @@ final class Copier {
   private final Node node;
   private final Path folder;
   private long currentAtMillis = Node.monotonicMillis();
-  private volatile String readiness = "no district";
+  private String state = "";
 
   Copier(Node node) {
     this.node = node;
@@ -39,7 +40,7 @@ final class Copier {
 
   void start() throws IOException {
     Disk.deleteTree(folder);
-    node.tellReadiness(() -> readiness);
+
     node.repeat("copier", TICK, () -> Parallel.alone(this::step));
   }
 
@@ -50,15 +51,17 @@ final class Copier {
       if (Node.monotonicMillis() - currentAtMillis > KEPT_MILLIS) Disk.deleteTree(folder);
       boolean stands = district >= 0 && new Copy(this::ask).keepUp(folder, district);
       if (stands) currentAtMillis = Node.monotonicMillis();
-      readiness = stands ? "district " + district + " ready" : "no district";
+      note(stands ? "district " + district + " stands here" : "no district stands here");
     } catch (Aborted | Refusal e) {
-      LoggerFactory.getLogger(Copier.class).debug("the copying has stopped: {}", e.getMessage());
+      LOG.debug("the copying has stopped: {}", e.getMessage());
     } catch (IOException | RuntimeException e) {
-      String trouble =
-          "no district, since " + (e instanceof UncheckedIOException ? e.getCause() : e);
-      if (!trouble.equals(readiness)) LoggerFactory.getLogger(Copier.class).info(trouble);
-      readiness = trouble;
+      note("rounds will be slower, since the district was not copied: " + e.getMessage());
     }
+  }
+
+  private void note(String now) {
+    if (!now.equals(state)) LOG.info(now);
+    state = now;
   }
 
   private byte[] ask(int turn, byte[] request) {

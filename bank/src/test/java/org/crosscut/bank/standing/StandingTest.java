@@ -15,6 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.build.Layout;
@@ -89,10 +92,10 @@ class StandingTest {
     assertTrue(folds >= 12 && hasFoldedStrangers, "too tame");
   }
 
-  /** Each district has a pin of its own. A worn layout may have to go on. */
+  /** Each half has a pin of its own. A worn layout may have to go on. */
   private Layout prepared(Layout layout, boolean mayRenew) throws IOException {
-    for (int district = 0; district < layout.districts(); district++) {
-      Optional<Standing.Prepared> made = voter.prepare(layout, district);
+    for (int half = 0; half < Math.min(Standing.HALVES, layout.districts()); half++) {
+      Optional<Standing.Prepared> made = voter.prepare(layout, half);
       if (made.isEmpty() || (mayRenew && made.get().isWorn())) {
         return prepared(voter.makeLayout(), false);
       }
@@ -133,6 +136,48 @@ class StandingTest {
     folded.assertSameGraph(new Built(1, source, null, _ -> null));
     voter.publish(round);
     return folded;
+  }
+
+  @Test
+  void workersFoldCopiesThatAreCurrentOldOrMissing(@TempDir Path disks) throws IOException {
+    voter.workers = 5;
+    payers.pay(20_000);
+    Layout layout = prepared(voter.makeLayout(), false);
+    assertEquals(5, layout.districts());
+    AtomicReference<UnaryOperator<byte[]>> tail = new AtomicReference<>();
+    AtomicLong copiedBytes = new AtomicLong();
+    Copy copy =
+        new Copy((turn, request) -> {
+          Path asked = turn == 1 ? voter.standing : disks.resolve("a voter with nothing");
+          byte[] answer = Offers.answer(asked, request, tail.get());
+          if (request[1] == Offers.PIECE) copiedBytes.addAndGet(answer.length);
+          return answer;
+        });
+    assertTrue(copy.keepUp(disks.resolve("1"), 1));
+    assertEquals(layout, prepared(layout, false));
+    assertTrue(copy.keepUp(disks.resolve("0"), 0));
+    assertFalse(copy.keepUp(disks.resolve("5"), 5));
+    payers.first += 8;
+    payers.pay(500);
+    Snapshot cut = voter.cut(1);
+    tail.set(cut::tailSince);
+    LedgerSource source = voter.source(cut, Weighting.AMOUNT);
+    Built read = new Built(1, source, layout, _ -> null);
+    // The second time nothing is lacking. Then two ranges have left.
+    int[] teams = {5, 5, 3};
+    for (int turn = 0; turn < teams.length; turn++) {
+      copiedBytes.set(0);
+      Built folded =
+          new Built(
+              teams[turn], source, layout, rank -> new Standing(disks.resolve("" + rank), copy));
+      assertTrue(IntStream.range(0, teams[turn]).allMatch(folded::hasFolded));
+      assertEquals(turn == 1, copiedBytes.get() == 0);
+      read.assertSameBits(folded);
+    }
+    tail.set(_ -> new byte[0]);
+    Built untailed = new Built(1, source, layout, _ -> new Standing(disks.resolve("0"), copy));
+    assertFalse(untailed.hasFolded(0));
+    read.assertSameBits(untailed);
   }
 
   @Test
@@ -195,6 +240,7 @@ class StandingTest {
     Built built =
         new Built(2, source, layout, _ -> Standing.atVoter(voter.standing, cut::tailSince));
     assertTrue(built.hasOwnLayout());
+    assertTrue(Standing.describe(voter.standing, 0).isEmpty(), "it must not pass for ready");
     built.assertSameBits(new Built(2, source, null, _ -> null));
   }
 

@@ -120,9 +120,11 @@ final class Voter implements AutoCloseable {
     return new LedgerSource(bank, weights, sums, sums::namePage);
   }
 
+  int workers;
+
   Layout makeLayout() {
     try (Pin pin = ledger.pin(windowDays)) {
-      return Layout.make(source(pin.settled(), Weighting.AMOUNT), 2);
+      return Layout.make(source(pin.settled(), Weighting.AMOUNT), workers);
     }
   }
 

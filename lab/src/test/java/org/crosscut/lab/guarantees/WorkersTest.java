@@ -40,8 +40,8 @@ class WorkersTest {
   /** A round's stage for each site. */
   private static final List<List<String>> STAGES =
       List.of(
-          List.of("read", "sample", "regions"),
-          List.of("tiles", "label table", "labels"),
+          List.of("fold", "sample", "regions"),
+          List.of("names", "label table", "labels"),
           List.of("resistances", "solve at hub", "refine at banks"),
           List.of("measure", "refine", "score"),
           List.of("alignment", "score at hub", "sparsify"));
@@ -71,6 +71,9 @@ class WorkersTest {
     cluster = scene.cluster();
     scene.ingest(dataset, 0);
     SITES.forEach(site -> cluster.addWorkers(site, RANKS + 1, Reporter.SILENT));
+    for (String last : List.of(workers("bank0").getLast(), workers("bank1").getLast())) {
+      assertTrue(Tasks.await(PATIENCE, () -> scene.log(last).contains("district 3 stands here")));
+    }
     clean = scene.round();
   }
 
@@ -90,7 +93,10 @@ class WorkersTest {
       String first = leadersLog(site).split("runs on \\[|], and expects", 3)[1];
       List<String> team = List.of(first.split(", "));
       List<String> computing = team.subList(isBank(site) ? 1 : 0, team.size());
-      assertEquals(workers(site).subList(0, Math.max(2, computing.size())), computing);
+      assertEquals(workers(site).subList(0, isBank(site) ? RANKS + 1 : RANKS), computing);
+      for (String range : isBank(site) ? computing : List.<String>of()) {
+        assertFalse(scene.log(range).contains("reads the whole ledger"), scene.log(range));
+      }
       assertEquals(isBank(site) ? site + "-1" : "hub-2", team.getFirst());
       assertTrue(team.size() >= RANKS, first);
       assertTrue(scene.log(team.get(1)).contains("rank=1/" + team.size() + " stage="));
