@@ -26,7 +26,12 @@ public final class EngineMain {
     offerToDieFirst();
     try {
       Ranks.serve(
-new Program(arguments.length == 0 ? null : new Bank(arguments[0], Path.of(arguments[1]), Boolean.parseBoolean(arguments[2])), new Workshop()));
+          new Program(
+              arguments.length == 0
+                  ? null
+                  : new Bank(
+                      arguments[0], Path.of(arguments[1]), Boolean.parseBoolean(arguments[2])),
+              new Workshop()));
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);
@@ -43,14 +48,15 @@ new Program(arguments.length == 0 ? null : new Bank(arguments[0], Path.of(argume
     }
   }
 
-private record Bank(String name, Path standing, boolean isVoter) {}
+  private record Bank(String name, Path standing, boolean isVoter) {}
 
   private record Program(@Nullable Bank bank, Workshop groups) implements Ranks.Program {
     @Override
     public Computation begin(RoundSpec spec) {
       return bank == null
           ? HubNode.computation(spec, groups)
-          : BankNode.computation(spec, spec.banks().indexOf(bank.name), bank.standing, bank.isVoter);
+          : BankNode.computation(
+              spec, spec.banks().indexOf(bank.name), bank.standing, bank.isVoter);
     }
 
     @Override

@@ -42,7 +42,8 @@ public final class BankNeeds {
    * @param searches whether it looks for flows
    * @param districts of its layout, or 0 if it has none
    */
-  public static Needs of(long ids, double ownShare, long pairs, boolean searches, int level, int districts) {
+  public static Needs of(
+      long ids, double ownShare, long pairs, boolean searches, int level, int districts) {
     long own = (long) (ownShare * ids);
     ShareMemory memory =
         new ShareMemory(ids, Math.min(own, 2 * pairs), Math.min(ids - own, pairs), pairs);

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,14 +34,15 @@ final class Relay implements AutoCloseable {
   private final List<Aside<Boolean>> threads = new ArrayList<>();
   private volatile @Nullable RuntimeException failure;
 
-  Relay(Tiles tiles, Shared[] written) {
+  /** {@code mine} are this rank's tiles, which leave in that order whichever is done first. */
+  Relay(Tiles tiles, int[] mine, Shared[] written) {
     this.tiles = tiles;
     this.team = tiles.team();
     this.written = written;
     this.results = new byte[tiles.count()][];
     if (team.size() == 1) return;
     start("relay in", this::receive);
-    start("relay out", this::send);
+    start("relay out", () -> send(mine));
   }
 
   private void start(String name, Runnable work) {
@@ -71,21 +73,16 @@ final class Relay implements AutoCloseable {
     return List.of(results);
   }
 
-  private int[] tilesByRank() {
-    int[] counts = new int[team.size()];
-    for (int tile = 0; tile < tiles.count(); tile++) counts[tiles.rankOf(tile)]++;
-    return counts;
-  }
-
-  private void send() {
+  private void send(int[] mine) {
+    BitSet isDone = new BitSet();
     ByteBuffer[] open = new ByteBuffer[team.size()];
     Arrays.setAll(open, _ -> buffer(new byte[0]));
-    for (int left = tilesByRank()[team.rank()]; left > 0; left--) {
-      int tile = nextDone();
+    for (int tile : mine) {
+      while (!isDone.get(tile)) isDone.set(nextDone());
       for (int rank = 0; rank < open.length; rank++) {
         if (rank == team.rank()) continue;
         open[rank] = write(tile, rank, open[rank]);
-        if (left > 1 && open[rank].position() < MESSAGE_BYTES) continue;
+        if (tile != mine[mine.length - 1] && open[rank].position() < MESSAGE_BYTES) continue;
         team.send(rank, Arrays.copyOf(open[rank].array(), open[rank].position()));
         open[rank].clear();
       }
@@ -116,7 +113,8 @@ final class Relay implements AutoCloseable {
 
   /** The rank with most tiles to come is the next, which keeps pace with all of them. */
   private void receive() {
-    int[] left = tilesByRank();
+    int[] left = new int[team.size()];
+    for (int tile = 0; tile < tiles.count(); tile++) left[tiles.rankOf(tile)]++;
     left[team.rank()] = 0;
     while (true) {
       int rank = 0;

@@ -255,16 +255,22 @@ public final class Tiles {
     return IntStream.range(0, count())
         .map(i -> turnsBack ? count() - 1 - i : i)
         .filter(this::isMine)
+        .toArray();
+  }
+
+  /** A tile of one vertex is a giant's, and takes longest. The others keep their order. */
+  private int[] withGiants(int[] some, boolean first) {
+    return IntStream.of(some)
         .boxed()
-        // A tile of one vertex is a giant's, and would be the last to end.
-        .sorted(Comparator.comparing(tile -> to(tile) - from(tile) > 1))
+        .sorted(Comparator.comparing(tile -> to(tile) - from(tile) > 1 == first))
         .mapToInt(tile -> tile)
         .toArray();
   }
 
   private void run(int[] mine, IntConsumer body) {
     hasRead = false;
-    Parallel.forEach(mine.length, i -> body.accept(mine[i]));
+    int[] inTurn = withGiants(mine, true);
+    Parallel.forEach(inTurn.length, i -> body.accept(inTurn[i]));
     turnsBack ^= hasRead;
   }
 
@@ -276,8 +282,9 @@ public final class Tiles {
 
   /** What each tile's rank makes of it, in order and at every rank. Collective. */
   public List<byte[]> gather(IntFunction<byte[]> body, Shared... written) {
-    try (Relay relay = new Relay(this, written)) {
-      run(inOrder(), tile -> relay.done(tile, body.apply(tile)));
+    int[] mine = inOrder();
+    try (Relay relay = new Relay(this, withGiants(mine, false), written)) {
+      run(mine, tile -> relay.done(tile, body.apply(tile)));
       return relay.finish();
     }
   }
