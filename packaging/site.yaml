@@ -1,5 +1,20 @@
-# The three voters of the site "north" on Kubernetes. docs/deployment.md has the steps.
-# Put your site's name in place of north, and mend the lines that are marked EDIT.
+# The three voters of the site "north", for Kubernetes 1.29 or later and its "restricted" pod
+# security standard. Put your site's name in place of north.
+#
+# In step 2 of docs/deployment.md, name the hosts north-1.north.NAMESPACE.svc and so on. If other
+# sites are outside the cluster, list names that resolve there too, and give each pod a load
+# balancer that passes TLS through. After step 3, mend the lines that are marked EDIT, and run:
+#
+#   for n in 1 2 3; do tar -C north/nodes -czf north/north-$n.tgz north-$n; done
+#   kubectl create secret generic north-nodes --from-file=north/north-{1,2,3}.tgz
+#   kubectl apply -f packaging/site.yaml
+#
+# To change tokens, certificates or settings, pack the archives again, and add
+# "--dry-run=client -o yaml | kubectl apply -f -" to the second line. They arrive once the kubelet
+# has synced the secret. Only node.json, consortium.pem and bank.secret need a restart.
+#
+# A changed manifest restarts no pod. Delete one at a time, and wait until "status --check" passes.
+# A node's heap gets a quarter of its container's memory, and its engine 10.7 of 16 GiB.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
