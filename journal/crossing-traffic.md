@@ -83,3 +83,20 @@ It sent 14.8 bytes an account in bodies, 16% of the bound, and the adjusted Rand
 | Finer contexts in the roster | About 0.4 bytes with 48 banks, by a rough model of its entropy. Most of it is which banks pay each account, and that shortens the edges' targets in turn. |
 | Relay the other short messages through the hub, encrypted | Each crosses two links with a tag, which costs about what its frame does now. |
 | Order the lists by last night's clusters | A target costs 15 bits because the payer cannot say "in my own cluster". This would save about 6 bits an edge at k = 200 and 8 at 2,000, or 6 to 9 bytes an account, and so come close to 25. But it does nothing in a first round, puts the label table before the upload, and tells a payer the last cluster of a new payee. It is the next thing to try. |
+
+## At 400 million accounts, and what would reach 28 bytes
+
+The month sends 34.0, 36.9 and 38.2 bytes an account at 0.4, 1.5 and 3 million accounts. An edge to a ghost names one of all its bank's ghosts, so each doubling adds about a bit an edge, or a byte an account.
+**Nothing below is built, and all of it is arithmetic**: 9 edges and 5.6 ghosts an account, k = 2,000, and four edges in five inside a cluster.
+
+| Option | Saves, in bytes an account | Price |
+|---|--:|---|
+| The payer numbers its ghosts by its own blocks | 2 | 11 bits a ghost tell the hub that order, and a ghost has only 1.4 kept edges. |
+| The same, and the hub guesses each ghost's block from the payee's bank's | 5 | Two trips before the upload, and both banks' blocks must be good. |
+| The payee's bank tells each ghost's block, against the payer's guess | 4 | It tells more than a cluster does. |
+| **Ghosts in the order of last night's clusters, which the payer keeps** | **10, and 2 on the labels** | Nothing in a first round. |
+| Lower rates | Up to 6 | No bank sees a clique that spans banks, so only a search at the hub could guard ε. |
+
+Only the fourth reaches the aim. The payer was told those clusters last night, and the hub gets them anyway. Sending a bit for "new ghost" would date a payment.
+So the payer's memory should be only a guess, which syndromes correct as they do the labels'. The upload then does not depend on what a machine kept.
+It needs last night's labels by ledger id at every range before the upload, the hub to have them before the pages, and targets coded from their block's usual cluster.
