@@ -6,10 +6,14 @@ import static org.crosscut.webtest.Published.batch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.zip.GZIPOutputStream;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.ledger.Intake;
@@ -81,6 +85,32 @@ class ErrorsTest {
     Reply keyless = bank.expect(400, new Request("/v1/transfers", Map.of(), rows, Duration.ZERO));
     assertTrue(keyless.detail().contains("Idempotency-Key"));
     bank.expect(413, Request.transfers("large", new byte[Intake.MAX_BATCH_BYTES + 1]));
+  }
+
+  @Test
+  void aGzipBatchIsItsPlainText() throws IOException {
+    Caller bank = cluster.at("bank0");
+    Request plain = batch("zipped", "bank0,x,bank0,x,1");
+    byte[] zipped = gzip(plain.body());
+    Reply cut = bank.expect(400, encoded("gzip", Arrays.copyOf(zipped, zipped.length - 1)));
+    assertTrue(cut.detail().contains("whole gzip"), cut.detail());
+    assertTrue(bank.expect(400, encoded("br", new byte[9])).detail().contains("Encoding: br"));
+    bank.expect(413, encoded("gzip", gzip(new byte[2 * Intake.MAX_BATCH_BYTES])));
+    Reply first = bank.expect(200, encoded("gzip", zipped));
+    assertEquals("1", Caller.fields(first.json(), "owned"));
+    assertEquals(first.text(), bank.expect(200, encoded("UTF-8", plain.body())).text());
+  }
+
+  private static Request encoded(String coding, byte[] body) {
+    return Request.transfers("zipped", body).withHeader("Content-Encoding", coding);
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(plain);
+    }
+    return bytes.toByteArray();
   }
 
   @Test

@@ -4,10 +4,17 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Receipt;
@@ -21,6 +28,10 @@ import org.crosscut.site.node.Voter;
 
 /** The call that takes a batch: to save it, or to say what saving it would do. */
 final class TransferRoutes {
+  /** Some senders name a character set there, which is overlooked. */
+  private static final Predicate<String> COMPRESSED =
+      Pattern.compile("(?i)(x-)?(gzip|compress)|deflate|br|zstd").asMatchPredicate();
+
   private final Voter<?, ?, ?> voter;
   private final Intake intake;
   private final Aftermath aftermath;
@@ -140,9 +151,20 @@ final class TransferRoutes {
     if (length > Intake.MAX_BATCH_BYTES) {
       throw new TooLarge();
     }
+    String coding = Objects.toString(request.header("Content-Encoding"), "").strip();
+    if (COMPRESSED.test(coding)) return unzipped(request.bodyInputStream(), coding);
     if (length < 0) return request.bodyInputStream().readNBytes(Intake.MAX_BATCH_BYTES + 1);
     byte[] body = new byte[(int) length];
     new DataInputStream(request.bodyInputStream()).readFully(body);
     return body;
+  }
+
+  private static byte[] unzipped(InputStream body, String coding) throws IOException {
+    try (InputStream plain = new GZIPInputStream(body)) {
+      return plain.readNBytes(Intake.MAX_BATCH_BYTES + 1);
+    } catch (ZipException | EOFException _) {
+      throw new ApiError(
+          400, "the body (Content-Encoding: %s) must be whole gzip, or plain".formatted(coding));
+    }
   }
 }
