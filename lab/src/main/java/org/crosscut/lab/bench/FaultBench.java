@@ -67,6 +67,9 @@ public final class FaultBench {
   private final AtomicLong worstMicros = new AtomicLong();
   private volatile boolean feeds = true;
 
+  /** Faults are timed by this, so that none comes after its round. */
+  private double quickestSeconds = Double.MAX_VALUE;
+
   public FaultBench(Rig rig, int accounts, int k, long seed) {
     this.rig = rig;
     this.graph =
@@ -139,13 +142,14 @@ public final class FaultBench {
     String leader = site.findLeader().orElseThrow();
     followers.remove(leader);
     String victim = target.leads ? leader : followers.get(random.nextInt(followers.size()));
+    quickestSeconds = Math.min(quickestSeconds, clean.seconds);
     double share = random.nextDouble(0.95);
     List<Runnable> cure = new ArrayList<>();
     Outcome hit =
         round(
             feed,
             () -> {
-              Tasks.sleep(Duration.ofMillis((long) (1000 * share * clean.seconds)));
+              Tasks.sleep(Duration.ofMillis((long) (1000 * share * quickestSeconds)));
               cure.add(strike(target.harm, victim));
             },
             () -> cure.forEach(Runnable::run));

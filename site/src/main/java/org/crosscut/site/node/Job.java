@@ -252,7 +252,12 @@ final class Job<R> {
       synchronized (roll) {
         if (teamEnded.isDone()) return;
         long nowMillis = roll.nowMillis();
-        roll.takeStandings(plan.team(), standing -> supervisor.hear(standing, nowMillis));
+        roll.takeStandings(
+            plan.team(),
+            standing -> {
+              supervisor.hear(standing, nowMillis);
+              if (plan.desk().equals(standing.settledAt())) supervisor.settled(standing.seat());
+            });
         supervisor.step(nowMillis).ifPresent(teamEnded::complete);
         List<Seat> seats = supervisor.seats();
         if (teamEnded.isDone() && teamEnded.join().kind() != Ending.Kind.DONE) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,6 +69,7 @@ final class Liaison implements Courier {
     final TeamCalls calls;
     final CourierRelay relay;
     CompletableFuture<?> confirmed = CompletableFuture.allOf();
+    CompletableFuture<?> settled = confirmed;
 
     Line(String leader, String desk) {
       this.desk = desk;
@@ -136,6 +138,7 @@ final class Liaison implements Courier {
     next.confirmed = CompletableFuture.allOf(inputs.toArray(CompletableFuture[]::new));
     if (vouched > 0) next.vouch(vouched);
     sent.forEach(next.relay::send);
+    next.settled = CompletableFuture.allOf(next.confirmed, next.relay.flushed());
     if (stage != null) {
       var _ = next.calls.start(STAGE, stage, TeamCalls.NOTHING);
     }
@@ -246,6 +249,11 @@ final class Liaison implements Courier {
   /** Whether it waits for a message of another site, if only to confirm it. */
   synchronized boolean receiving() {
     return receiving.get() > 0 || !line.confirmed.isDone();
+  }
+
+  /** The present desk, once it has all that earlier ones were sent, and has confirmed the rest. */
+  synchronized @Nullable String settledAt() {
+    return line.settled.state() == Future.State.SUCCESS ? line.desk : null;
   }
 
   /** Its calls to the present leader. */

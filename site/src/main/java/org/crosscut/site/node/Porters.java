@@ -60,7 +60,9 @@ final class Porters {
           break;
         }
         boolean dead = failure != null && failure.refused();
-        if (!dead && Node.monotonicMillis() - beganMillis < GRACE_MILLIS) {
+        long failedMillis =
+            Math.max(Node.monotonicMillis() - beganMillis, routes.downMillis(porter));
+        if (!dead && failedMillis < GRACE_MILLIS) {
           LockSupport.parkNanos(PAUSE.toNanos());
         } else {
           LOG.info("{} cannot give what it has carried: {}", porter, e.getMessage());

@@ -124,7 +124,8 @@ final class RankRun {
         engine.tight(),
         motion,
         engine.demand(),
-        stage);
+        stage,
+        liaison.settledAt());
   }
 
   /** The program ends at its next message, or the next turn of a loop. */

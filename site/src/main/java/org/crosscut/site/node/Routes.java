@@ -61,7 +61,7 @@ public final class Routes {
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final Map<CompletableFuture<byte[]>, Call> calls = new ConcurrentHashMap<>();
   private final LongAdder answers = new LongAdder();
-  private volatile List<String> down = List.of();
+  private final Map<String, Long> downSinceMillis = new ConcurrentHashMap<>();
   private volatile BooleanSupplier unfit = () -> false;
 
   Routes(Rpc rpc) {
@@ -92,7 +92,7 @@ public final class Routes {
             if (Node.monotonicMillis() >= dueMillis) shun(node);
           }
         });
-    failCallsTo(down);
+    failCallsToThoseDown();
     return call;
   }
 
@@ -180,9 +180,20 @@ public final class Routes {
 
   /** Hears from the leader which nodes are down. */
   void failCallsTo(List<String> nowDown) {
-    down = nowDown;
+    downSinceMillis.keySet().retainAll(nowDown);
+    nowDown.forEach(node -> downSinceMillis.putIfAbsent(node, Node.monotonicMillis()));
+    failCallsToThoseDown();
+  }
+
+  /** For how long the leader has called the node down. */
+  long downMillis(String node) {
+    long nowMillis = Node.monotonicMillis();
+    return nowMillis - downSinceMillis.getOrDefault(node, nowMillis);
+  }
+
+  private void failCallsToThoseDown() {
     calls.forEach((call, made) -> {
-      if (nowDown.contains(made.node)) {
+      if (downSinceMillis.containsKey(made.node)) {
         call.completeExceptionally(new Aborted(made.node + " does not answer"));
       }
     });

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tight whether the last collection left its heap mostly full
  * @param demand of its engine; absent from release 0.6
  * @param stage the last that its program has begun; likewise
+ * @param settledAt its present desk, once that has taken over all that earlier ones had; likewise
  */
 public record Standing(
     int seat,
@@ -22,4 +23,5 @@ public record Standing(
     boolean tight,
     Motion motion,
     @Nullable Demand demand,
-    @Nullable String stage) {}
+    @Nullable String stage,
+    @Nullable String settledAt) {}

@@ -99,11 +99,13 @@ public final class Supervisor {
   /** The seats whose nodes had been passed over before they got them. */
   private final Set<Integer> lastResorts = new HashSet<>();
 
+  /** Inherited seats that have yet to give this leader all that they had sent. */
+  private final Set<Integer> unsettled = new HashSet<>();
+
   private final Distrust distrust;
   private final Partings partings;
   private final Deadline deadline;
   private final Ranges ranges;
-  private final boolean isInherited;
   private final int[] standIns;
   private int seatsMade;
 
@@ -122,6 +124,7 @@ public final class Supervisor {
   /** Goes on with an earlier leader's team, whose ranks may have been replayed. */
   public Supervisor(Legacy legacy, int attempt, Site site, Distrust distrust, long nowMillis) {
     this(legacy.seats(), attempt * SEATS_AN_ATTEMPT, site, distrust, nowMillis);
+    legacy.seats().forEach(seat -> unsettled.add(seat.id()));
   }
 
   private Supervisor(
@@ -132,7 +135,6 @@ public final class Supervisor {
     this.standIns = new int[seats.size()];
     this.deadline = new Deadline(nowMillis);
     this.ranges = new Ranges(nowMillis);
-    this.isInherited = seatsMade > seats.size();
     this.seatsMade = seatsMade;
     for (Seat seat : seats) {
       hosts.add(new ArrayList<>());
@@ -154,6 +156,11 @@ public final class Supervisor {
   public void hear(Standing standing, long nowMillis) {
     Host host = bySeat.get(standing.seat());
     if (host != null && host.hear(standing, nowMillis)) deadline.moved(nowMillis);
+  }
+
+  /** This leader has all that the seat had sent to earlier ones, and has confirmed what it read. */
+  public void settled(int seat) {
+    unsettled.remove(seat);
   }
 
   /** Returns the seat's rank if this is the result that counts for it. */
@@ -187,9 +194,10 @@ public final class Supervisor {
               ? Ending.done(0)
               : Ending.of(Kind.ABORTED, "a rank sent other messages when it was run again"));
     }
+    Map<String, Long> load = load();
     for (Host host : all().toList()) {
       host.watch(nowMillis);
-      host.crawl.compareWith(peersOf(host));
+      host.crawl.compareWith(peersOf(host, load));
       host.stage().map(site::isEarly).ifPresent(distrust::noteStage);
     }
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
@@ -305,8 +313,12 @@ public final class Supervisor {
     return hosts.stream().flatMap(seats -> seats.stream().limit(1)).filter(this::isRange).toList();
   }
 
-  /** A few, so that a large team's step stays short. A speaker's work is no measure for others. */
-  private List<Crawl> peersOf(Host host) {
+  /**
+   * A few, so that a large team's step stays short. A speaker's work is no measure for others. A
+   * node with two seats has none, since any node would be as short of memory.
+   */
+  private List<Crawl> peersOf(Host host, Map<String, Long> load) {
+    if (load.getOrDefault(host.node(), 0L) > 1) return List.of();
     return all()
         .filter(other -> !other.node().equals(host.node()))
         .filter(other -> !site.hasSpeaker() || isRange(other))
@@ -315,10 +327,12 @@ public final class Supervisor {
         .toList();
   }
 
-  /** A new leader may not have all that the range had sent in its finished steps. */
+  /** A new leader must first have all that the ranges had sent in their finished steps. */
   private Optional<Ending> handOver(Host range, String reason) {
     distrust.passOver(range.node());
-    if (isInherited) return Optional.of(Ending.of(Kind.ABORTED, reason));
+    if (seatedRanges().stream().anyMatch(each -> unsettled.contains(each.seat.id()))) {
+      return Optional.of(Ending.of(Kind.ABORTED, reason));
+    }
     site.note(
         "the other ranges run the step of rank %d again, since %s"
             .formatted(range.seat.rank(), reason));
@@ -343,8 +357,7 @@ public final class Supervisor {
         || standIns[rank] >= EARLY_STAND_INS + (trouble.lasting() ? 1 : 0)) {
       return false;
     }
-    Map<String, Long> load =
-        all().collect(Collectors.groupingBy(Host::node, Collectors.counting()));
+    Map<String, Long> load = load();
     // A speaker needs little memory beside a range, as in a team of one.
     Set<String> withSpeaker =
         hosts.getFirst().stream()
@@ -376,6 +389,10 @@ public final class Supervisor {
       site.note("%s runs rank %d again, since %s".formatted(spare.node, rank, trouble.reason()));
     });
     return found.isPresent();
+  }
+
+  private Map<String, Long> load() {
+    return all().collect(Collectors.groupingBy(Host::node, Collectors.counting()));
   }
 
   private boolean passedOver(Spare spare) {

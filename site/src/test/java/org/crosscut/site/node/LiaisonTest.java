@@ -89,8 +89,10 @@ class LiaisonTest {
     open("second", "brief", late);
     assertEquals("second got 1 out", heard.take());
     assertNull(heard.poll(300, TimeUnit.MILLISECONDS));
+    assertNull(liaison.settledAt());
     late.complete("body");
     assertEquals("second got a result", heard.take());
+    while (!"second".equals(liaison.settledAt())) Thread.onSpinWait();
     assertFalse(failure.isDone());
   }
 

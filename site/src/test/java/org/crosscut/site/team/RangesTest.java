@@ -82,7 +82,7 @@ class RangesTest implements Supervisor.Site {
   }
 
   @Test
-  void aNewLeaderSeatsAnotherSpeakerButNeedsBothRanges() {
+  void aNewLeaderSeatsAnotherSpeakerAndNeedsBothRangesUntilItHasTheirMessages() {
     pulse("leader").refused();
     List<Legacy.Piece> pieces =
         List.of(new Legacy.Piece("t", 3, FIRST, 9), new Legacy.Piece("t", 3, SECOND, 9));
@@ -93,13 +93,17 @@ class RangesTest implements Supervisor.Site {
     assertEquals(Optional.empty(), heir.step(0));
     assertEquals(List.of("a", "a", "b"), heir.seats().stream().map(Seat::node).toList());
     pulse("b").refused();
+    heir.settled(FIRST.id());
     assertEquals(Optional.of(Ending.of(Ending.Kind.ABORTED, "b does not answer")), heir.step(1));
+    heir.settled(SECOND.id());
+    assertEquals(Optional.empty(), heir.step(2));
+    assertEquals(List.of("a", "a"), heir.seats().stream().map(Seat::node).toList());
   }
 
   private static Standing standing(int seat, Headway.@Nullable Wait wait, boolean atWork) {
     Headway headway = new Headway(0, List.of(0, 0, 0), wait);
     return new Standing(
-        seat, headway, !atWork && wait == null, atWork, 0, false, Motion.MOVING, null, null);
+        seat, headway, !atWork && wait == null, atWork, 0, false, Motion.MOVING, null, null, null);
   }
 
   @Override

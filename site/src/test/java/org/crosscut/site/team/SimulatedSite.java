@@ -110,7 +110,16 @@ final class SimulatedSite implements Supervisor.Site {
     Standing standing() {
       Headway headway = new Headway(finished, Collections.nCopies(ranks, sent), awaited());
       return new Standing(
-          seat.id(), headway, false, true, absence.millis(), false, Motion.MOVING, null, null);
+          seat.id(),
+          headway,
+          false,
+          true,
+          absence.millis(),
+          false,
+          Motion.MOVING,
+          null,
+          null,
+          null);
     }
   }
 

@@ -91,7 +91,7 @@ class StillnessTest implements Supervisor.Site {
 
   private void hear(int seat, Motion motion) {
     Headway none = new Headway(0, List.of(0), null);
-    supervisor.hear(new Standing(seat, none, false, true, 0, false, motion, null, null), 0);
+    supervisor.hear(new Standing(seat, none, false, true, 0, false, motion, null, null, null), 0);
   }
 
   private List<String> nodesAt(long millis) {

@@ -96,7 +96,16 @@ class SupervisorTest implements Supervisor.Site {
 
   private static Standing tight(int seat) {
     return new Standing(
-        seat, new Headway(7, List.of(3, 0), null), false, true, 0, true, Motion.MOVING, null, null);
+        seat,
+        new Headway(7, List.of(3, 0), null),
+        false,
+        true,
+        0,
+        true,
+        Motion.MOVING,
+        null,
+        null,
+        null);
   }
 
   @Test
@@ -131,16 +140,20 @@ class SupervisorTest implements Supervisor.Site {
         false,
         Motion.MOVING,
         null,
+        null,
         null);
   }
 
   @Test
   void aTeamIsIdleOnlyWhileNoRankHasWorkBesideItsWaitForASite() {
     Headway none = new Headway(0, List.of(0, 0), null);
-    supervisor.hear(new Standing(0, none, true, false, 0, false, Motion.MOVING, null, null), 0);
-    supervisor.hear(new Standing(1, none, true, true, 0, false, Motion.MOVING, null, null), 0);
+    supervisor.hear(
+        new Standing(0, none, true, false, 0, false, Motion.MOVING, null, null, null), 0);
+    supervisor.hear(
+        new Standing(1, none, true, true, 0, false, Motion.MOVING, null, null, null), 0);
     assertFalse(supervisor.idle(0));
-    supervisor.hear(new Standing(1, none, false, false, 0, false, Motion.MOVING, null, null), 0);
+    supervisor.hear(
+        new Standing(1, none, false, false, 0, false, Motion.MOVING, null, null, null), 0);
     assertTrue(supervisor.idle(0));
   }
 
@@ -207,7 +220,7 @@ class SupervisorTest implements Supervisor.Site {
 
   private static Standing working(int seat, Demand demand, String stage) {
     Headway none = new Headway(0, List.of(0, 0), null);
-    return new Standing(seat, none, false, true, 0, false, Motion.MOVING, demand, stage);
+    return new Standing(seat, none, false, true, 0, false, Motion.MOVING, demand, stage, null);
   }
 
   private static Optional<Ending> aborted(String reason) {
