@@ -46,6 +46,7 @@ public final class SiteClient implements AutoCloseable {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LIFE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(400);
   private static final int UNAUTHORIZED = 401;
@@ -59,6 +60,7 @@ public final class SiteClient implements AutoCloseable {
   private final Supplier<Optional<ClusterFile.Site>> reread;
   private final AtomicReference<String> preferred = new AtomicReference<>("");
 
+  private final Lookout lookout = new Lookout(this::isLeftBehind);
   private final Path folder;
   private volatile @Nullable LastReceipt lastReceipt;
 
@@ -137,10 +139,14 @@ public final class SiteClient implements AutoCloseable {
 
   /** Asks one node, once. After an exception, a POST may or may not have taken effect. */
   public Reply ask(String node, Request request) throws IOException {
+    return ask(node, request, false);
+  }
+
+  private Reply ask(String node, Request request, boolean watched) throws IOException {
     LastReceipt kept = lastReceipt;
-    if (kept == null) return exchange(node, request, null);
+    if (kept == null) return exchange(node, request, null, watched);
     Request sent = kept.addTo(request);
-    Reply reply = exchange(node, sent, null);
+    Reply reply = exchange(node, sent, null, watched);
     kept.hear(sent, reply);
     return reply;
   }
@@ -194,6 +200,18 @@ public final class SiteClient implements AutoCloseable {
         : Optional.of(reply.orFail().as(NodeStatus.class));
   }
 
+  /** Whether the node shows no life, and the site goes on under another. A busy leader is kept. */
+  private boolean isLeftBehind(String node) {
+    try {
+      ask(node, Request.get("/livez").withTimeout(LIFE_TIMEOUT));
+      return false;
+    } catch (IOException silent) {
+      return urls.all().stream()
+          .filter(other -> !other.equals(node))
+          .anyMatch(other -> status(other).filter(NodeStatus::leads).isPresent());
+    }
+  }
+
   /** Whether any node says that it is. */
   boolean isReady() {
     return nodes().stream().anyMatch(node -> status(node).filter(NodeStatus::ready).isPresent());
@@ -244,7 +262,9 @@ public final class SiteClient implements AutoCloseable {
         try {
           Request asked = behind == null ? request : request.withTimeout(STATUS_TIMEOUT);
           Reply reply =
-              file == null ? ask(nodes.get(index), asked) : save(nodes.get(index), asked, file);
+              file == null
+                  ? ask(nodes.get(index), asked, nodes.size() > 1)
+                  : save(nodes.get(index), asked, file);
           if (reply.status() == UNAVAILABLE) {
             unavailable = reply;
           } else if (file == null && reply.mayBeBehind()) {
@@ -276,24 +296,26 @@ public final class SiteClient implements AutoCloseable {
     Download download = new Download(file);
     // Not try-with-resources: the disk's failure must replace the connection's.
     try {
-      return exchange(node, request, download);
+      return exchange(node, request, download, false);
     } finally {
       download.close();
     }
   }
 
   /** A token that is refused may have been rotated since it was read. */
-  private Reply exchange(String node, Request request, @Nullable Download file) throws IOException {
+  private Reply exchange(String node, Request request, @Nullable Download file, boolean watched)
+      throws IOException {
     String used = token;
-    Reply reply = exchange(node, request, file, used);
+    Reply reply = exchange(node, request, file, watched, used);
     if (reply.status() != UNAUTHORIZED) return reply;
     String listed = reread.get().map(ClusterFile.Site::token).orElse("");
     if (listed.isBlank() || listed.equals(used)) return reply;
     token = listed;
-    return exchange(node, request, file, listed);
+    return exchange(node, request, file, watched, listed);
   }
 
-  private Reply exchange(String node, Request request, @Nullable Download file, String bearer)
+  private Reply exchange(
+      String node, Request request, @Nullable Download file, boolean watched, String bearer)
       throws IOException {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(urls.of(node) + request.path()))
@@ -305,8 +327,13 @@ public final class SiteClient implements AutoCloseable {
     }
     CompletableFuture<HttpResponse<byte[]>> pending =
         http.sendAsync(builder.build(), head -> bodyOf(head.statusCode(), file));
+    CompletableFuture<HttpResponse<byte[]>> awaited = pending.copy();
+    if (watched) {
+      lookout.watch(
+          node, awaited, () -> awaited.completeExceptionally(new IOException("it has stopped")));
+    }
     try {
-      HttpResponse<byte[]> response = await(pending, request.timeout(), file);
+      HttpResponse<byte[]> response = await(awaited, request.timeout(), file);
       response.headers().firstValue(VoterList.HEADER).ifPresent(urls::learn);
       return new Reply(node, response.statusCode(), response.headers(), response.body());
     } catch (ExecutionException e) {

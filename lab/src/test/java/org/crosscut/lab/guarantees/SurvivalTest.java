@@ -2,6 +2,7 @@ package org.crosscut.lab.guarantees;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -66,6 +67,9 @@ class SurvivalTest {
     long round = scene.client().startRound(RoundRequest.of(Scene.K));
     cluster.pause(sleeper);
     try {
+      Request patient = Request.get("/v1/status").withTimeout(Duration.ofDays(1));
+      assertNotEquals(
+          sleeper, assertTimeoutPreemptively(PATIENCE, () -> bank.send(patient)).node());
       scene.client().awaitRound(round, Reporter.SILENT);
     } finally {
       cluster.resume(sleeper);
