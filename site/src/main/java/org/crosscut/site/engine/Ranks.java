@@ -165,7 +165,7 @@ public final class Ranks {
   private Frame compute(Computation computation, Task task, Frame call, NodeCalls node) {
     Exertion exertion = new Exertion(System.nanoTime());
     long beganMillis = Gauges.cpuMillis();
-    try (StageLog stages = new StageLog(task.title(), node);
+    try (StageLog stages = new StageLog(task.title(), node, demand);
         var _ = SpareMemory.OF_PROCESS.open();
         Vitals vitals =
             new Vitals((usedBytes, collected) -> {

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@code cpu_ms}, {@code gc_ms} and the heap are the whole process's. {@code heap_mb} is the
  * most that was in use, and {@code live_mb} the most right after a collection, or 0 if there was
- * none.
+ * none. A {@code wanted_ms} far above {@code cpu_ms} shows a machine that is short of cores or
+ * disk.
  */
 final class StageLog implements Progress, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StageLog.class);
@@ -21,6 +22,7 @@ final class StageLog implements Progress, AutoCloseable {
   private record Reading(
       long wallMillis,
       long cpuMillis,
+      long wantedMillis,
       long collectingMillis,
       Effort effort,
       long siteWaitNanos,
@@ -29,12 +31,14 @@ final class StageLog implements Progress, AutoCloseable {
 
   private final String title;
   private final NodeCalls courier;
+  private final DemandMeter demand;
   private String stage = FIRST;
   private Reading began;
   private long peakBytes;
   private long liveBytes;
 
-  StageLog(String title, NodeCalls courier) {
+  StageLog(String title, NodeCalls courier, DemandMeter demand) {
+    this.demand = demand;
     this.title = title;
     this.courier = courier;
     this.began = read();
@@ -80,7 +84,7 @@ final class StageLog implements Progress, AutoCloseable {
     Effort effort = now.effort.since(began.effort);
     LOG.info(
         "{} stage={} ms={} cpu_ms={} gc_ms={} wait_ms={} site_wait_ms={} exchanges={} messages={}"
-            + " sent_kb={} to_sites_kb={} from_sites_kb={} heap_mb={} live_mb={}",
+            + " sent_kb={} to_sites_kb={} from_sites_kb={} heap_mb={} live_mb={} wanted_ms={}",
         title,
         stage.replace(' ', '_'),
         now.wallMillis - began.wallMillis,
@@ -94,7 +98,8 @@ final class StageLog implements Progress, AutoCloseable {
         (now.toSitesBytes - began.toSitesBytes) / 1000,
         (now.fromSitesBytes - began.fromSitesBytes) / 1000,
         peakBytes / MILLION,
-        liveBytes / MILLION);
+        liveBytes / MILLION,
+        now.wantedMillis - began.wantedMillis);
     stage = name;
     began = now;
     peakBytes = 0;
@@ -110,6 +115,7 @@ final class StageLog implements Progress, AutoCloseable {
     return new Reading(
         System.nanoTime() / MILLION,
         Gauges.cpuMillis(),
+        demand.total().wantedMillis(),
         Gauges.collectingMillis(),
         courier.effort(),
         courier.waitedNanos(),
