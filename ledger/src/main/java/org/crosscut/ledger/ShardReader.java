@@ -1,10 +1,15 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Weighting;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.ledger.store.DayTotals;
+import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Run;
 import org.crosscut.ledger.store.Sums;
 import org.crosscut.ledger.store.Totals;
@@ -30,8 +35,8 @@ public final class ShardReader {
     void visit(int payerBank, int payee);
   }
 
-  private final Totals byPair = new Totals(0);
-  private final Totals byPayee = new Totals(Integer.SIZE);
+  private final Totals byPair = new Totals();
+  private final DayTotals mirrors = new DayTotals();
   private int[] payer = {};
   private int[] payee = {};
   private float[] weight = {};
@@ -96,19 +101,38 @@ public final class ShardReader {
   }
 
   /**
-   * Visits a shard's payees, in any order and at least once, with each bank whose mirrors have a
-   * positive sum.
+   * Visits a shard's payees, in any order and at least once, with each bank at which some payer's
+   * mirrors have a positive sum. It holds a few thousand sums, however many a merchant has.
    */
   public void forEachMirrored(Shard shard, MirrorVisitor visitor) {
-    for (Sums sums = shard.sums(); byPayee.nextSigns(sums) > 0; ) {
-      visitPayees(shard, byPayee.keepPositive(_ -> {}), visitor);
+    LongConsumer paid = key -> visitor.visit(Mirrors.bank(key), shard.account(Mirrors.line(key)));
+    DayTotals.Sieve sieve = (loose, kept) -> keepDoubtful(loose, kept, paid);
+    Decimal sum = new Decimal();
+    Sums sums = shard.sums();
+    for (int size = mirrors.next(sums, sieve); size > 0; size = mirrors.next(sums, sieve)) {
+      for (int pair = 0; pair < size; pair++) {
+        sum.set(0, 0);
+        for (int day = mirrors.starts()[pair]; day < mirrors.starts()[pair + 1]; day++)
+          sum.add(mirrors.amount(day));
+        if (sum.signum() > 0) paid.accept(mirrors.keys()[pair]);
+      }
     }
   }
 
-  private void visitPayees(Shard shard, int size, MirrorVisitor visitor) {
-    for (int i = 0; i < size; i++) {
-      long key = byPayee.key(i);
-      visitor.visit(Mirrors.bank(key), shard.account(Mirrors.line(key)));
+  /** A pair whose sums are all positive needs no adding up. */
+  private static int keepDoubtful(DayTotals.Loose sums, int[] kept, LongConsumer paid) {
+    long[] keys = sums.keys();
+    double[] amounts = sums.amounts();
+    LongSet reversed = new LongOpenHashSet();
+    for (int i = 0; i < sums.size(); i++) {
+      if (amounts[i] <= 0) reversed.add(keys[i]);
     }
+    int count = 0;
+    for (int i = 0; i < sums.size(); i++) {
+      if (keys[i] >= sums.end() || (!reversed.isEmpty() && reversed.contains(keys[i])))
+        kept[count++] = i;
+      else paid.accept(keys[i]);
+    }
+    return count;
   }
 }

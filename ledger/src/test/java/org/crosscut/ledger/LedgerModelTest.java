@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.crosscut.base.Weighting;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,8 +149,12 @@ class LedgerModelTest {
       assertEquals(from.size(), peer.mirroredRows());
       assertEquals(0, sum(from).compareTo(peer.mirroredAmount()));
 
-      Map<String, List<Row>> byPayee = new HashMap<>(from.stream().collect(groupingBy(Row::to)));
-      byPayee.values().removeIf(mirrors -> sum(mirrors).signum() <= 0);
+      Set<String> paid =
+          from.stream().collect(groupingBy(row -> List.of(row.from, row.to))).values().stream()
+              .filter(mirrors -> sum(mirrors).signum() > 0)
+              .map(mirrors -> mirrors.getFirst().to)
+              .collect(Collectors.toSet());
+
       Set<String> mirrored = new HashSet<>();
       for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
         new ShardReader()
@@ -159,7 +164,7 @@ class LedgerModelTest {
                   if (payer == peer.bank()) mirrored.add(Replica.name(snapshot.accounts(), payee));
                 });
       }
-      assertEquals(byPayee.keySet(), mirrored);
+      assertEquals(paid, mirrored);
     }
   }
 

@@ -14,8 +14,8 @@ public final class DayTotals {
   private static final int SUMS_A_RUN = 1 << 10;
 
   private final Decimal part = new Decimal();
-  private Totals read = new Totals(0);
-  private Totals spare = new Totals(0);
+  private Totals read = new Totals();
+  private Totals spare = new Totals();
 
   // The keys and places of what was read, by key. Those from "done" on wait for the other runs.
   private long[] sorted = {};

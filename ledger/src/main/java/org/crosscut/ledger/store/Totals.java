@@ -21,7 +21,6 @@ public final class Totals {
   /** In place of a scale, for an amount whose units outgrow a long. */
   static final byte WIDE = Byte.MIN_VALUE;
 
-  private final long keyMask;
   private final Decimal amount = new Decimal();
   private final Decimal part = new Decimal();
   private final Int2ObjectMap<Decimal> wide = new Int2ObjectOpenHashMap<>();
@@ -44,11 +43,6 @@ public final class Totals {
   private int[] clashes = {};
   private int majors = FIRST_MAJORS;
 
-  /** Keys that differ only in so many of their lowest bits, up to 32, count as one. */
-  public Totals(int ignoredBits) {
-    this.keyMask = -1L << ignoredBits;
-  }
-
   /** A sum's tally and scale as one number. */
   static long note(long tally, int scale) {
     return tally << Byte.SIZE | scale & 0xff;
@@ -56,22 +50,8 @@ public final class Totals {
 
   /** Takes the cursor's next keys, and returns how many places they fill; 0 at its end. */
   public int next(Sums sums) {
-    take(sums);
-    addRepeats();
-    return size;
-  }
-
-  /**
-   * The same, if only the signs matter. A key whose sums are all positive may have several places.
-   */
-  public int nextSigns(Sums sums) {
-    take(sums);
-    if (nextNotPositive(0) < size) addRepeats();
-    return size;
-  }
-
-  private void take(Sums sums) {
     clear();
+
     // Another voter may take over, and have dropped keys that cancel.
     while (size == 0 && !sums.isFinished()) {
       long end = (sums.nextKey() & -Run.key(2, 0)) + Run.key(majors, 0);
@@ -79,6 +59,8 @@ public final class Totals {
     }
     if (size > USUAL_SUMS) majors = Math.max(2, majors / 2);
     if (size < USUAL_SUMS / 3) majors = Math.min(MOST_MAJORS, 2 * majors);
+    addRepeats();
+    return size;
   }
 
   /** Removes the totals that are not positive, after showing their places. Returns the rest. */
@@ -190,25 +172,25 @@ public final class Totals {
       earlier = new int[keys.length];
       clashes = new int[keys.length];
     }
-    int count = enter(size, keys, keyMask, Long.numberOfLeadingZeros(mask), stamp);
+    int count = enter(size, keys, Long.numberOfLeadingZeros(mask), stamp);
     stamp += size;
     // From the last, so that a removal moves no sum that is yet to be compared or added to.
     while (count > 0) {
       int place = clashes[--count];
       int other = earlier[place];
-      while (other >= 0 && ((keys[other] ^ keys[place]) & keyMask) != 0) other = earlier[other];
+      while (other >= 0 && keys[other] != keys[place]) other = earlier[other];
       if (other >= 0) move(place, other);
     }
   }
 
   /** Lists the places whose slots were taken, and returns their number. It takes no branch. */
-  private int enter(int count, long[] key, long significant, int shift, int first) {
+  private int enter(int count, long[] key, int shift, int first) {
     int[] table = slots;
     int[] before = earlier;
     int[] listed = clashes;
     Hoist.arrays(key, table, before, listed);
     for (int place = 0; place < count; place++) {
-      int slot = (int) ((key[place] & significant) * 0x9e3779b97f4a7c15L >>> shift);
+      int slot = (int) (key[place] * 0x9e3779b97f4a7c15L >>> shift);
       before[place] = table[slot] - first;
       table[slot] = first + place;
     }

@@ -35,7 +35,7 @@ class SumsTest {
     for (Sums sums = new Sums(runs, map); sums.next(); ) {
       expected.put(sums.key(), describe(sums.amount(), sums.count()));
     }
-    Totals totals = new Totals(0);
+    Totals totals = new Totals();
     Sums sums = new Sums(runs, map);
     int lastMajor = -1;
     for (int size; (size = totals.next(sums)) > 0; ) {
