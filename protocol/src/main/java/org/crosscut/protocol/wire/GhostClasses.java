@@ -44,7 +44,7 @@ public record GhostClasses(long cut, byte[] classes) {
     }
     long[] column = new long[classes.length];
     for (int i = 0; i < column.length; i++) {
-      long change = (classes[i] & 0xff) - usual;
+      long change = (classes[i] & 0xffL) - usual;
       column[i] = change << 1 ^ change >> 63;
     }
     SymbolColumn.write(column, column.length, fields);
