@@ -28,7 +28,7 @@ public final class GroupService {
   static final String LIST = "groups.list";
   static final String WORK = "groups.work";
 
-  private static final long HEAP_BYTES_A_LOT = 1L << 30;
+  private static final long HEAP_BYTES_A_LOT = 1500L << 20;
 
   private final Node node;
   private final @Nullable Depot depot;

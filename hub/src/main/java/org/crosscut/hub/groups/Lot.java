@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.base.Halt;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.WeightCode;
@@ -25,6 +26,9 @@ final class Lot {
   static final int OUT = 1;
   static final int IN = 2;
   static final int BOTH = OUT | IN;
+
+  /** An edge with less of its two ends' money together decides no group. */
+  private static final float LEAST_SHARE = 0.003f;
 
   // By vertex. Its total and neighbours include those outside the lot.
   final int[] id;
@@ -117,16 +121,29 @@ final class Lot {
     return id.length;
   }
 
-  /** By vertex, as {@link Grouping#of}. */
-  int[] group() {
-    float[] share = new float[target.length];
-    for (int v = 0; v < size(); v++) {
-      for (int e = start[v]; e < start[v + 1]; e++) {
-        share[e] = Math.max(Float.MIN_NORMAL, money[e] / total[v] + money[e] / total[target[e]]);
+  /** By vertex, as {@link Grouping#of}. Only the chosen ones get a group. */
+  int[] group(IntPredicate isChosen) {
+    int[] chosen = IntStream.range(0, size()).filter(isChosen).toArray();
+    int[] place = new int[size()];
+    Arrays.fill(place, Grouping.NONE);
+    int entries = 0;
+    for (int i = 0; i < chosen.length; i++) {
+      place[chosen[i]] = i;
+      entries += start[chosen[i] + 1] - start[chosen[i]];
+    }
+    int[] begin = new int[chosen.length + 1];
+    int[] other = new int[entries];
+    float[] share = new float[entries];
+    for (int i = 0, at = 0; i < chosen.length; begin[++i] = at) {
+      for (int v = chosen[i], e = start[v]; e < start[v + 1]; e++) {
+        other[at] = place[target[e]];
+        share[at] = money[e] / total[v] + money[e] / total[target[e]];
+        if (other[at] != Grouping.NONE && share[at] >= LEAST_SHARE) at++;
       }
     }
-    return Grouping.of(
-        start, target, share, ListedGroup.FEWEST_ACCOUNTS, ListedGroup.MOST_ACCOUNTS);
+    int[] group = Grouping.of(begin, other, share, ListedGroup.FEWEST_ACCOUNTS, ListedGroup.MOST_ACCOUNTS);
+    for (int i = 0; i < chosen.length; i++) place[chosen[i]] = group[i];
+    return place;
   }
 
   /** The rows as they were written. */

@@ -9,17 +9,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.base.Halt;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.bsp.Partition;
+import org.crosscut.hub.groups.Findings.Found;
 import org.crosscut.protocol.groups.Glimpse;
 import org.crosscut.protocol.groups.GroupList;
 import org.crosscut.protocol.groups.ListedGroup;
 import org.crosscut.protocol.groups.LotPage;
 import org.crosscut.protocol.groups.Lots;
 import org.crosscut.protocol.groups.Preface;
-import org.crosscut.spectral.groups.Grouping;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ record Piecework(Sample.Head head, int lot) {
   private static final double LEAST_KEPT_IN_COMMONS = 0.5;
 
   /** A lot may fill so many times its share of the list. */
-  private static final int SHARES_OF_THE_LIST = 4;
+  private static final int SHARES_OF_THE_LIST = 3;
 
   record Summary(int groups, long pageBytes, GroupList best) {
     byte[] encode() {
@@ -54,9 +53,6 @@ record Piecework(Sample.Head head, int lot) {
       return new Summary(in.readVarInt(), in.readVarLong(), GroupList.read(in));
     }
   }
-
-  @SuppressWarnings("ArrayRecordComponent")
-  record Found(int[] members, int cluster, byte glimpse, @Nullable ListedGroup listed) {}
 
   String file() {
     return file(lot);
@@ -87,15 +83,15 @@ record Piecework(Sample.Head head, int lot) {
   }
 
   private List<byte[]> groupCommons(Lot commons) {
-    List<Found> found = find(commons, LEAST_KEPT_IN_COMMONS);
+    List<Found> found = find(commons).stream().filter(each -> each.seen().kept >= LEAST_KEPT_IN_COMMONS).toList();
     List<ByteWriter> taken =
         Stream.generate(() -> new ByteWriter().writeVarInt(found.size())).limit(lot).toList();
     for (int number = 0; number < found.size(); number++) {
-      for (int v : found.get(number).members) {
+      for (int v : found.get(number).seen().members) {
         ByteWriter out = taken.get(head.lots().lotOf(commons.cluster[v]));
         out.writeVarInt(commons.id[v])
             .writeVarInt(number)
-            .writeByte(found.get(number).glimpse & 0xff);
+            .writeByte(glimpse(found.get(number)) & 0xff);
       }
     }
     return summed(found, 0, taken.stream().map(ByteWriter::toArray).toList());
@@ -116,17 +112,17 @@ record Piecework(Sample.Head head, int lot) {
     }
     Lot own = new Lot(rows, banks, lots::placeOf, groupOfId::containsKey);
     List<Found> found =
-        find(own, 0).stream()
-            .sorted(Comparator.comparingInt(each -> lots.placeOf(each.cluster)))
+        find(own).stream()
+            .sorted(Comparator.comparingInt(each -> lots.placeOf(each.seen().cluster)))
             .toList();
     int[] group = Arrays.stream(own.id).map(groupOfId).toArray();
     int[] firsts = new int[lots.sectionsIn(lot) + 1];
     firsts[0] = spanning;
     glimpse = Arrays.copyOf(glimpse, spanning + found.size());
     for (int i = 0; i < found.size(); i++) {
-      firsts[lots.placeOf(found.get(i).cluster) + 1]++;
-      glimpse[spanning + i] = found.get(i).glimpse;
-      for (int v : found.get(i).members) group[v] = spanning + i;
+      firsts[lots.placeOf(found.get(i).seen().cluster) + 1]++;
+      glimpse[spanning + i] = glimpse(found.get(i));
+      for (int v : found.get(i).seen().members) group[v] = spanning + i;
     }
     Arrays.parallelPrefix(firsts, Integer::sum);
     List<byte[]> pages = pages(own, banks.ranks(), group, firsts, glimpse);
@@ -148,36 +144,23 @@ record Piecework(Sample.Head head, int lot) {
     return pages;
   }
 
-  static List<Found> find(Lot lot, double leastKept) {
-    int[] group = lot.group();
-    int[] place = Lot.orderBy(Arrays.stream(group).map(number -> number + 1).toArray());
-    int[] byGroup = new int[place.length];
-    for (int v = 0; v < place.length; v++) byGroup[place[v]] = v;
-    List<Found> found = new ArrayList<>();
-    for (int from = 0, to = 0; from < byGroup.length; from = to) {
-      Halt.check();
-      while (to < byGroup.length && group[byGroup[to]] == group[byGroup[from]]) to++;
-      if (group[byGroup[from]] == Grouping.NONE) continue;
-      int[] members = Arrays.copyOfRange(byGroup, from, to);
-      Portrait seen = new Portrait(lot, group, members);
-      if (seen.kept < leastKept) continue;
-      double score = Ranking.score(seen);
-      ListedGroup listed = score * GroupList.SCORE_STEPS < 1 ? null : seen.listed(0, score);
-      found.add(new Found(members, seen.cluster, Glimpse.of(members.length, seen.kept), listed));
-    }
-    return found;
+  private List<Found> find(Lot own) {
+    int places = GroupList.places(head.accounts());
+    double share = isCommons() ? places : (double) places * own.size() / head.accounts();
+    return Findings.in(own, share, (int) Math.min(places, Math.ceil(SHARES_OF_THE_LIST * share)));
   }
 
-  private List<byte[]> summed(List<Found> found, long pageBytes, List<byte[]> rest) {
+  private static byte glimpse(Found group) {
+    return Glimpse.of(group.seen().members.length, group.seen().kept);
+  }
+
+  private static List<byte[]> summed(List<Found> found, long pageBytes, List<byte[]> rest) {
     List<ListedGroup> scored = new ArrayList<>();
     for (int number = 0; number < found.size(); number++) {
-      ListedGroup listed = found.get(number).listed;
-      if (listed != null) scored.add(listed.numbered(number));
+      Found each = found.get(number);
+      if (each.score() > 0) scored.add(each.seen().listed(number, each.score()));
     }
-    int places = GroupList.places(head.accounts());
-    int most =
-        isCommons() ? places : Math.min(places, SHARES_OF_THE_LIST * places / head.lots().count());
-    byte[] summary = new Summary(found.size(), pageBytes, GroupList.ofBest(scored, most)).encode();
+    byte[] summary = new Summary(found.size(), pageBytes, GroupList.ofBest(scored, scored.size())).encode();
     return Stream.concat(Stream.of(summary), rest.stream()).toList();
   }
 

@@ -4,9 +4,12 @@ import java.util.Arrays;
 import org.crosscut.protocol.groups.ListedGroup;
 import org.crosscut.protocol.groups.Shape;
 
-/** What the sample shows of one group. */
+/** What the sample shows of some accounts as a group. */
 final class Portrait {
-  final int accounts;
+  /** An account with this share of the money inside on its edges is the centre of a fan. */
+  private static final double CENTRAL = 0.7;
+
+  final int[] members;
   final int banks;
   final int cluster;
   final int clusters;
@@ -14,40 +17,108 @@ final class Portrait {
   /** The mean share of an account's money that stays in the group. */
   final double kept;
 
-  /** Of the money inside, the share between banks. */
-  final double crossing;
+  /** The mean share of its other money that leaves the group's cluster. */
+  final double astray;
 
-  /** Of that, the share that accounts both get and pay on. */
+  // Shares of the money inside.
+  final double crossing;
   final double passed;
+  final double mutual;
+
+  /** The effective number of edges that carry it. */
+  final double links;
+
+  /** From 0 to 1, how alike their amounts are, weighted by amount. */
+  final double evenness;
 
   final Shape shape;
 
-  /** {@code group} is by vertex, and {@code members} all have the same. */
-  Portrait(Lot lot, int[] group, int[] members) {
-    accounts = members.length;
-    banks = (int) Arrays.stream(members).map(v -> lot.bank[v]).distinct().count();
-    int[] homes = Arrays.stream(members).map(v -> lot.cluster[v]).sorted().toArray();
-    cluster = commonest(homes);
-    clusters = (int) Arrays.stream(homes).distinct().count();
-    double shares = 0;
-    double inside = 0;
-    double abroad = 0;
-    double through = 0;
-    for (int v : members) {
-      double[] byWay = new double[Lot.BOTH + 1];
-      for (int e = lot.start[v]; e < lot.start[v + 1]; e++) {
-        if (group[lot.target[e]] == group[v]) byWay[lot.way[e]] += lot.money[e];
-      }
-      double all = byWay[0] + byWay[1] + byWay[2] + byWay[3];
-      shares += Math.min(1, all / lot.total[v]);
-      inside += all;
-      abroad += all - byWay[Lot.UNKNOWN];
-      through += 2 * Math.min(byWay[Lot.IN], byWay[Lot.OUT]);
+  /** One account's money with the others, by its {@linkplain Lot#way way}. */
+  private record Books(double unknown, double out, double in, double both) {
+    double all() {
+      return unknown + out + in + both;
     }
-    kept = shares / accounts;
-    crossing = abroad / inside;
-    passed = abroad == 0 ? 0 : through / abroad;
-    shape = Shape.WEB;
+
+    /** What goes an unknown way may well balance the rest. */
+    double passed() {
+      return 2 * Math.min(in, out) + Math.min(unknown, Math.abs(in - out));
+    }
+  }
+
+  /** {@code group} is by vertex, and has one value for just the members. */
+  Portrait(Lot lot, int[] group, int[] members) {
+    this.members = members;
+    banks = distinct(sorted(lot.bank));
+    int[] homes = sorted(lot.cluster);
+    cluster = commonest(homes);
+    clusters = distinct(homes);
+    Books[] books = new Books[members.length];
+    double shares = 0;
+    double strays = 0;
+    double squares = 0;
+    double cubes = 0;
+    double[] sums = new double[Lot.BOTH + 1];
+    double through = 0;
+    for (int i = 0; i < members.length; i++) {
+      int v = members[i];
+      double[] byWay = new double[sums.length];
+      double nearby = 0;
+      for (int e = lot.start[v]; e < lot.start[v + 1]; e++) {
+        double money = lot.money[e];
+        if (group[lot.target[e]] == group[v]) {
+          byWay[lot.way[e]] += money;
+          squares += money * money;
+          cubes += money * money * money;
+        } else if (lot.cluster[lot.target[e]] == cluster) {
+          nearby += money;
+        }
+      }
+      books[i] = new Books(byWay[Lot.UNKNOWN], byWay[Lot.OUT], byWay[Lot.IN], byWay[Lot.BOTH]);
+      for (int way = 0; way < sums.length; way++) sums[way] += byWay[way];
+      through += books[i].passed();
+      double share = Math.min(1, books[i].all() / lot.total[v]);
+      shares += share;
+      // The total is rounded, so a small rest means nothing.
+      if (share < 0.98) strays += Math.max(0, 1 - nearby / (lot.total[v] - books[i].all()));
+    }
+    double inside = Math.max(Double.MIN_NORMAL, sums[0] + sums[1] + sums[2] + sums[3]);
+    kept = shares / members.length;
+    astray = strays / members.length;
+    crossing = 1 - sums[Lot.UNKNOWN] / inside;
+    passed = through / inside;
+    mutual = sums[Lot.BOTH] / inside;
+    links = squares == 0 ? 0 : inside * inside / squares / 2;
+    evenness = cubes == 0 ? 0 : squares * squares / inside / cubes;
+    shape = shapeOf(books, inside);
+  }
+
+  private Shape shapeOf(Books[] books, double inside) {
+    Books top = books[0];
+    boolean hasEnd = false;
+    for (Books each : books) {
+      if (each.all() > top.all()) top = each;
+      hasEnd |= Math.abs(each.in - each.out) > 0.8 * each.all() && each.all() > inside / books.length / 4;
+    }
+    if (mutual > 0.3 || crossing < 0.3) return Shape.WEB;
+    if (top.all() > CENTRAL * inside / 2 && links > 2) {
+      return top.in > 3 * top.out ? Shape.FAN_IN : top.out > 3 * top.in ? Shape.FAN_OUT : Shape.FUNNEL;
+    }
+    if (passed < 0.4) return Shape.WEB;
+    if (links > 1.2 * books.length) return hasEnd ? Shape.LAYERS : Shape.WEB;
+    return hasEnd ? Shape.CHAIN : Shape.CYCLE;
+  }
+
+  private int[] sorted(int[] byVertex) {
+    int[] values = new int[members.length];
+    for (int i = 0; i < values.length; i++) values[i] = byVertex[members[i]];
+    Arrays.sort(values);
+    return values;
+  }
+
+  private static int distinct(int[] sorted) {
+    int count = 1;
+    for (int i = 1; i < sorted.length; i++) count += sorted[i] == sorted[i - 1] ? 0 : 1;
+    return count;
   }
 
   private static int commonest(int[] sorted) {
@@ -59,15 +130,6 @@ final class Portrait {
   }
 
   ListedGroup listed(int number, double score) {
-    return new ListedGroup(
-        number,
-        cluster,
-        clusters,
-        accounts,
-        banks,
-        (int) Math.round(100 * kept),
-        (int) Math.round(100 * passed),
-        shape,
-        score);
+    return new ListedGroup(number, cluster, clusters, members.length, banks, (int) Math.round(100 * kept), (int) Math.round(100 * passed), shape, score);
   }
 }

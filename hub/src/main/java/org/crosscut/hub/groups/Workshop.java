@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.crosscut.base.Background;
 import org.crosscut.base.Halt;
 import org.crosscut.base.Levels;
+import org.crosscut.base.Refusal;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Grouped;
 import org.crosscut.site.engine.Rank;
@@ -25,6 +26,8 @@ public final class Workshop {
 
   /** A rank with no more entries stores them before it ends, while the banks add up their sums. */
   private static final int FEW_ENTRIES = 1 << 22;
+
+  private static final int HEAP_A_BYTE_OF_ROWS = 24;
 
   /** Only a voter in trouble takes so long. */
   private static final long MOST_WAIT_MILLIS = 2000;
@@ -129,9 +132,18 @@ public final class Workshop {
             Stripes.Span.of(reading.files().get(i)).findAny().orElseThrow().first(), parts.get(i));
       }
     }
+    requireHeap(rows.values().stream().mapToLong(part -> part.length).sum());
     byte[] taken = order.taken == null ? new byte[0] : read(order.taken, voters).getFirst();
     byte[] result = Bundle.of(work.run(List.copyOf(rows.values()), taken));
     return voters.ask(work.lot(), Depot.PUT, Depot.parcel(order.sample, work.file(), result));
+  }
+
+  /** A full heap would end the engine, and the next round would find it cold. */
+  private static void requireHeap(long rowBytes) {
+    long needed = HEAP_A_BYTE_OF_ROWS * rowBytes;
+    if (needed > Runtime.getRuntime().maxMemory()) {
+      throw new Refusal("an engine needs %d MiB of heap for the largest clusters. Give it more, or raise k".formatted(needed >> 20));
+    }
   }
 
   private static List<byte[]> read(Depot.Reading reading, Rank.Voters voters) {

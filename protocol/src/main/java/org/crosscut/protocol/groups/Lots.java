@@ -5,7 +5,7 @@ package org.crosscut.protocol.groups;
  * <em>section</em> is a cluster, or some of the islands. A lot has every {@code count}-th section.
  */
 public record Lots(int k, int count) {
-  /** A lot of this size needs about 600 MB. Tests lower it by the system property. */
+  /** A lot of this size needs about 1.3 GB. Tests lower it by the system property. */
   private static final int ACCOUNTS_A_LOT = Integer.getInteger("crosscut.accountsALot", 1 << 21);
 
   public static Lots of(int k, int accounts) {

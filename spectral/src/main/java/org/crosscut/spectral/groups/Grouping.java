@@ -5,7 +5,10 @@ import java.util.stream.IntStream;
 /**
  * The Louvain method (Blondel, Guillaume, Lambiotte and Lefebvre, 2008) on the <em>grain</em>: the
  * sum over accounts of the share of their money that stays in their group, times log₂(reach / its
- * accounts). Modularity would give sets of thousands. See journal/small-groups.md.
+ * accounts). Modularity would give sets of thousands.
+ *
+ * <p>No one reach suits both households and groups of hundreds. So it is long, and many payments count for more than one of their sum, which is
+ * often chance: shares are flattened, and the tie of two sets is discounted by its standard error. See journal/small-groups.md.
  */
 public final class Grouping {
   public static final int NONE = -1;
@@ -21,7 +24,7 @@ public final class Grouping {
    * By vertex its group, from 0 on and with no gap, or {@link #NONE}. Each edge is in both its
    * ends' rows.
    *
-   * @param share by entry, the sum of the edge's shares of its two ends' money
+   * @param share by entry, the sum of the edge's shares of its two ends' money. It is used up.
    */
   public static int[] of(int[] start, int[] target, float[] share, int fewest, int most) {
     Tier accounts = Tier.ofAccounts(start, target, share, most);

@@ -6,18 +6,24 @@ import org.crosscut.base.Halt;
 
 /** A graph whose nodes are sets of accounts, and the moves that raise its grain. */
 final class Tier {
-  private static final double REACH = 16_384;
-  private static final int MOST_SWEEPS = 8;
+  private static final double REACH = 1 << 18;
+  private static final int MOST_SWEEPS = 6;
+
+  /** The standard errors by which the tie of two sets is discounted. One edge has a whole one. */
+  private static final float DOUBT = 0.8f;
 
   /** Less is rounding. */
   private static final float LEAST_GAIN = 1e-4f;
 
   /** Of one account's money. With less, a lone account or pair is left without a group. */
-  private static final float LEAST_TIE = 0.1f;
+  private static final float LEAST_TIE = 0.05f;
 
   private final int[] start;
   private final int[] target;
   private final float[] share;
+
+  /** By entry, the root of its edges' squares. It is {@link #share} itself between accounts. */
+  private final float[] error;
 
   // By node: its accounts, and the shares inside it.
   private final int[] size;
@@ -30,10 +36,11 @@ final class Tier {
   private final float[] tie;
   private final int[] tied;
 
-  private Tier(int[] start, int[] target, float[] share, int[] size, float[] inside, float[] bits) {
+  private Tier(int[] start, int[] target, float[] share, float[] error, int[] size, float[] inside, float[] bits) {
     this.start = start;
     this.target = target;
     this.share = share;
+    this.error = error;
     this.size = size;
     this.inside = inside;
     this.bits = bits;
@@ -47,20 +54,25 @@ final class Tier {
     float[] bits = new float[most + 1];
     for (int s = 1; s <= most; s++)
       bits[s] = (float) (StrictMath.log(REACH / s) / StrictMath.log(2));
-    return new Tier(start, target, share, size, new float[size.length], bits);
+    for (int e = 0; e < start[size.length]; e++) share[e] = (float) Math.sqrt(share[e] * Math.sqrt(share[e]));
+    return new Tier(start, target, share, share, size, new float[size.length], bits);
   }
 
   int nodes() {
     return size.length;
   }
 
+  private float doubt() {
+    return error == share ? 0 : DOUBT;
+  }
+
   /** Adds a node's shares to {@link #tie}, and returns how many groups are now {@link #tied}. */
-  private int addTies(int v, int[] label, int count) {
+  private int addTies(int v, int[] label, int count, float doubt) {
     for (int e = start[v]; e < start[v + 1]; e++) {
       int group = label[target[e]];
       tied[count] = group;
       count += tie[group] == 0 ? 1 : 0;
-      tie[group] += share[e];
+      tie[group] += share[e] - doubt * error[e];
     }
     return count;
   }
@@ -69,10 +81,11 @@ final class Tier {
   void move(int[] label) {
     int[] accounts = new int[nodes()];
     float[] kept = new float[nodes()];
+    float doubt = doubt();
     for (int v = 0; v < nodes(); v++) {
       float sum = 0;
       for (int e = start[v]; e < start[v + 1]; e++)
-        sum += label[target[e]] == label[v] ? share[e] : 0;
+        sum += label[target[e]] == label[v] ? share[e] - doubt * error[e] : 0;
       accounts[label[v]] += size[v];
       kept[label[v]] += inside[v] + sum / 2;
     }
@@ -93,7 +106,7 @@ final class Tier {
   }
 
   private boolean moveNode(int v, int[] label, int[] accounts, float[] kept) {
-    int count = addTies(v, label, 0);
+    int count = addTies(v, label, 0, doubt());
     int old = label[v];
     accounts[old] -= size[v];
     kept[old] = accounts[old] == 0 ? 0 : kept[old] - tie[old] - inside[v];
@@ -132,14 +145,21 @@ final class Tier {
       head[label[v]] = v;
     }
     int[] begin = new int[groups + 1];
-    int[] ends = new int[start[nodes()]];
-    float[] sums = new float[ends.length];
+    int between = 0;
+    for (int v = 0; v < nodes(); v++) {
+      for (int e = start[v]; e < start[v + 1]; e++) between += label[target[e]] == label[v] ? 0 : 1;
+    }
+    int[] ends = new int[between];
+    float[] sums = new float[between];
+    float[] errors = new float[between];
+    float[] squares = new float[groups];
     int[] accounts = new int[groups];
     float[] kept = new float[groups];
     for (int group = 0, at = 0; group < groups; begin[++group] = at) {
       int count = 0;
       for (int v = head[group]; v >= 0; v = next[v]) {
-        count = addTies(v, label, count);
+        count = addTies(v, label, count, 0);
+        for (int e = start[v]; e < start[v + 1]; e++) squares[label[target[e]]] += error[e] * error[e];
         accounts[group] += size[v];
         kept[group] += inside[v];
       }
@@ -147,12 +167,14 @@ final class Tier {
       for (int i = 0; i < count; i++) {
         if (tied[i] != group) {
           ends[at] = tied[i];
-          sums[at++] = tie[tied[i]];
+          errors[at] = (float) Math.sqrt(squares[tied[i]]);
+sums[at++] = tie[tied[i]];
         }
+        squares[tied[i]] = 0;
         tie[tied[i]] = 0;
       }
     }
-    return new Tier(begin, ends, sums, accounts, kept, bits);
+    return new Tier(begin, ends, sums, errors, accounts, kept, bits);
   }
 
   /**
@@ -175,7 +197,7 @@ final class Tier {
     int[] accounts = size.clone();
     for (int v = 0; v < nodes(); v++) {
       if (accounts[v] >= fewest || accounts[v] > size[v]) continue;
-      int count = addTies(v, label, 0);
+      int count = addTies(v, label, 0, doubt());
       float most = LEAST_TIE;
       for (int i = 0; i < count; i++) {
         if (tie[tied[i]] > most && accounts[tied[i]] + size[v] < bits.length) {

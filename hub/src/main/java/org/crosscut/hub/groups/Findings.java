@@ -1,0 +1,102 @@
+package org.crosscut.hub.groups;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.base.Halt;
+import org.crosscut.protocol.groups.GroupList;
+import org.crosscut.protocol.groups.Shape;
+import org.crosscut.spectral.groups.Grouping;
+
+/** A lot's groups, of which the strongest are cut down or extended to their {@link Cores}. */
+final class Findings {
+  /** A piece of a chain, with its accounts' relatives, still keeps so much. */
+  private static final double LEAST_KEPT_BY_A_SEED = 0.4;
+
+  /** The strength of the j-th group of a kind is halved once j is this share of the list. */
+  private static final double CROWD = 0.25;
+
+  private static final double LEAST_SCORE = 1.0 / GroupList.SCORE_STEPS;
+
+  /** {@code score} is 0 unless it may be listed. */
+  record Found(Portrait seen, double score) {}
+
+  /** What makes groups look alike. */
+  private record Kind(Shape shape, boolean isSmall) {
+    static Kind of(Portrait group) {
+      return new Kind(group.shape, group.members.length <= 5);
+    }
+  }
+
+  private Findings() {}
+
+  /**
+   * @param places the lot's even share of the list
+   * @param most how many may have a score
+   */
+  static List<Found> in(Lot lot, double places, int most) {
+    int[] group = lot.group(_ -> true);
+    List<Portrait> all = portraits(lot, group);
+    Cores cores = new Cores(lot);
+    List<Found> seeds =
+        all.stream()
+            .filter(seen -> seen.kept >= LEAST_KEPT_BY_A_SEED && seen.banks > 1)
+            .map(seen -> stronger(seen, cores.of(seen)))
+            .sorted(Comparator.comparingDouble(each -> -each.score))
+            .toList();
+    List<Found> found = new ArrayList<>(best(seeds, places, most));
+    BitSet taken = new BitSet();
+    BitSet broken = new BitSet();
+    for (Found each : found) {
+      for (int v : each.seen.members) {
+        taken.set(v);
+        if (group[v] != Grouping.NONE) broken.set(group[v]);
+      }
+    }
+    all.stream().filter(seen -> !broken.get(group[seen.members[0]])).forEach(seen -> found.add(new Found(seen, 0)));
+    int[] rest = lot.group(v -> group[v] != Grouping.NONE && broken.get(group[v]) && !taken.get(v));
+    portraits(lot, rest).forEach(seen -> found.add(new Found(seen, 0)));
+    return found;
+  }
+
+  private static Found stronger(Portrait group, Portrait core) {
+    Found whole = new Found(group, Ranking.strength(group));
+    Found part = new Found(core, Ranking.strength(core));
+    return part.score > whole.score ? part : whole;
+  }
+
+  /** No two share an account. Whatever is common tonight, such as households, counts for less. */
+  private static List<Found> best(List<Found> strongestFirst, double places, int most) {
+    BitSet taken = new BitSet();
+    Map<Kind, Integer> alike = new HashMap<>();
+    List<Found> best = new ArrayList<>();
+    for (Found each : strongestFirst) {
+      if (Arrays.stream(each.seen.members).anyMatch(taken::get)) continue;
+      Arrays.stream(each.seen.members).forEach(taken::set);
+      int before = alike.merge(Kind.of(each.seen), 1, Integer::sum) - 1;
+      best.add(new Found(each.seen, each.score / (1 + before / (CROWD * places))));
+    }
+    return best.stream()
+        .filter(each -> each.score >= LEAST_SCORE)
+        .sorted(Comparator.comparingDouble(each -> -each.score))
+        .limit(most)
+        .toList();
+  }
+
+  private static List<Portrait> portraits(Lot lot, int[] group) {
+    int[] place = Lot.orderBy(Arrays.stream(group).map(number -> number + 1).toArray());
+    int[] byGroup = new int[place.length];
+    for (int v = 0; v < place.length; v++) byGroup[place[v]] = v;
+    List<Portrait> all = new ArrayList<>();
+    for (int from = 0, to = 0; from < byGroup.length; from = to) {
+      Halt.check();
+      while (to < byGroup.length && group[byGroup[to]] == group[byGroup[from]]) to++;
+      if (group[byGroup[from]] != Grouping.NONE) all.add(new Portrait(lot, group, Arrays.copyOfRange(byGroup, from, to)));
+    }
+    return all;
+  }
+}
