@@ -23,7 +23,13 @@ class PlanTest {
   void impossibleFiguresAreRefused() {
     refuse("must be positive", "plan", "--accounts=0", "--rate=1", "--window-days=1");
     refuse("the rate", "plan", "--accounts=9", "--rate=NaN", "--window-days=1");
-    refuse("share of the accounts", "plan", "--accounts=9", "--rate=1", "--window-days=1", "--share=2");
+    refuse(
+        "share of the accounts",
+        "plan",
+        "--accounts=9",
+        "--rate=1",
+        "--window-days=1",
+        "--share=2");
     refuse("voters", "plan", "--accounts=9", "--rate=1", "--window-days=1", "--voters=0");
   }
 }

@@ -55,7 +55,7 @@ public final class Collector {
   private Collector(Voter<BankState, BankEvent, ?> voter, Function<BankEvent, byte[]> entry) {
     this.voter = voter;
     this.entry = entry;
-    this.folder = voter.node().path(Node.SCRATCH_FOLDER).resolve("groups");
+    this.folder = voter.node().temporary(Node.SCRATCH_FOLDER).resolve("groups");
   }
 
   public static void start(Voter<BankState, BankEvent, ?> voter, Function<BankEvent, byte[]> entry)

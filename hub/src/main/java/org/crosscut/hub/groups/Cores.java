@@ -53,7 +53,9 @@ final class Cores {
       int v = core.getInt(i);
       for (int e = lot.start[v]; e < lot.start[v + 1]; e++) {
         int other = lot.target[e];
-        if (mark[other] != stamp && tie[other] >= least && tie[other] >= LEAST_SHARE * lot.total[other]) {
+        if (mark[other] != stamp
+            && tie[other] >= least
+            && tie[other] >= LEAST_SHARE * lot.total[other]) {
           core.add(other);
           enter(other);
         }

@@ -63,7 +63,7 @@ final class Depot {
   Depot(Voter<HubState, ?, ?> voter) {
     this.voter = voter;
     this.node = voter.node();
-    this.folder = node.path(FOLDER);
+    this.folder = node.temporary(FOLDER);
     node.rpc().handleBulk(PUT, (_, body) -> put(body), node::tooSmall);
     node.rpc().handle(COPY, (_, body) -> save(body));
     node.rpc().handle(READ, (_, body) -> read(Json.read(body, Reading.class)));

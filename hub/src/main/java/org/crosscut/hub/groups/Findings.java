@@ -57,7 +57,9 @@ final class Findings {
         if (group[v] != Grouping.NONE) broken.set(group[v]);
       }
     }
-    all.stream().filter(seen -> !broken.get(group[seen.members[0]])).forEach(seen -> found.add(new Found(seen, 0)));
+    all.stream()
+        .filter(seen -> !broken.get(group[seen.members[0]]))
+        .forEach(seen -> found.add(new Found(seen, 0)));
     int[] rest = lot.group(v -> group[v] != Grouping.NONE && broken.get(group[v]) && !taken.get(v));
     portraits(lot, rest).forEach(seen -> found.add(new Found(seen, 0)));
     return found;
@@ -95,7 +97,8 @@ final class Findings {
     for (int from = 0, to = 0; from < byGroup.length; from = to) {
       Halt.check();
       while (to < byGroup.length && group[byGroup[to]] == group[byGroup[from]]) to++;
-      if (group[byGroup[from]] != Grouping.NONE) all.add(new Portrait(lot, group, Arrays.copyOfRange(byGroup, from, to)));
+      if (group[byGroup[from]] != Grouping.NONE)
+        all.add(new Portrait(lot, group, Arrays.copyOfRange(byGroup, from, to)));
     }
     return all;
   }

@@ -141,7 +141,8 @@ final class Lot {
         if (other[at] != Grouping.NONE && share[at] >= LEAST_SHARE) at++;
       }
     }
-    int[] group = Grouping.of(begin, other, share, ListedGroup.FEWEST_ACCOUNTS, ListedGroup.MOST_ACCOUNTS);
+    int[] group =
+        Grouping.of(begin, other, share, ListedGroup.FEWEST_ACCOUNTS, ListedGroup.MOST_ACCOUNTS);
     for (int i = 0; i < chosen.length; i++) place[chosen[i]] = group[i];
     return place;
   }

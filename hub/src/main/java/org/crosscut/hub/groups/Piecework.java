@@ -83,7 +83,8 @@ record Piecework(Sample.Head head, int lot) {
   }
 
   private List<byte[]> groupCommons(Lot commons) {
-    List<Found> found = find(commons).stream().filter(each -> each.seen().kept >= LEAST_KEPT_IN_COMMONS).toList();
+    List<Found> found =
+        find(commons).stream().filter(each -> each.seen().kept >= LEAST_KEPT_IN_COMMONS).toList();
     List<ByteWriter> taken =
         Stream.generate(() -> new ByteWriter().writeVarInt(found.size())).limit(lot).toList();
     for (int number = 0; number < found.size(); number++) {
@@ -160,7 +161,8 @@ record Piecework(Sample.Head head, int lot) {
       Found each = found.get(number);
       if (each.score() > 0) scored.add(each.seen().listed(number, each.score()));
     }
-    byte[] summary = new Summary(found.size(), pageBytes, GroupList.ofBest(scored, scored.size())).encode();
+    byte[] summary =
+        new Summary(found.size(), pageBytes, GroupList.ofBest(scored, scored.size())).encode();
     return Stream.concat(Stream.of(summary), rest.stream()).toList();
   }
 

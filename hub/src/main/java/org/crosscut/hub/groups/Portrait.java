@@ -97,11 +97,14 @@ final class Portrait {
     boolean hasEnd = false;
     for (Books each : books) {
       if (each.all() > top.all()) top = each;
-      hasEnd |= Math.abs(each.in - each.out) > 0.8 * each.all() && each.all() > inside / books.length / 4;
+      hasEnd |=
+          Math.abs(each.in - each.out) > 0.8 * each.all() && each.all() > inside / books.length / 4;
     }
     if (mutual > 0.3 || crossing < 0.3) return Shape.WEB;
     if (top.all() > CENTRAL * inside / 2 && links > 2) {
-      return top.in > 3 * top.out ? Shape.FAN_IN : top.out > 3 * top.in ? Shape.FAN_OUT : Shape.FUNNEL;
+      return top.in > 3 * top.out
+          ? Shape.FAN_IN
+          : top.out > 3 * top.in ? Shape.FAN_OUT : Shape.FUNNEL;
     }
     if (passed < 0.4) return Shape.WEB;
     if (links > 1.2 * books.length) return hasEnd ? Shape.LAYERS : Shape.WEB;
@@ -130,6 +133,15 @@ final class Portrait {
   }
 
   ListedGroup listed(int number, double score) {
-    return new ListedGroup(number, cluster, clusters, members.length, banks, (int) Math.round(100 * kept), (int) Math.round(100 * passed), shape, score);
+    return new ListedGroup(
+        number,
+        cluster,
+        clusters,
+        members.length,
+        banks,
+        (int) Math.round(100 * kept),
+        (int) Math.round(100 * passed),
+        shape,
+        score);
   }
 }

@@ -1,6 +1,8 @@
 package org.crosscut.hub.groups;
 
-/** How much a group deserves an analyst's time. journal/small-groups.md has each factor's effect. */
+/**
+ * How much a group deserves an analyst's time. journal/small-groups.md has each factor's effect.
+ */
 final class Ranking {
   private Ranking() {}
 
@@ -8,7 +10,8 @@ final class Ranking {
   static double strength(Portrait group) {
     double closed = Math.clamp((group.kept - 0.3) / 0.45, 0, 1);
     double broad = 1 - 1 / Math.max(1, group.links);
-    return closed * closed
+    return closed
+        * closed
         * broad
         * Math.sqrt(group.crossing)
         * group.evenness

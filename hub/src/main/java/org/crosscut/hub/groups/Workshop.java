@@ -142,7 +142,9 @@ public final class Workshop {
   private static void requireHeap(long rowBytes) {
     long needed = HEAP_A_BYTE_OF_ROWS * rowBytes;
     if (needed > Runtime.getRuntime().maxMemory()) {
-      throw new Refusal("an engine needs %d MiB of heap for the largest clusters. Give it more, or raise k".formatted(needed >> 20));
+      throw new Refusal(
+          "an engine needs %d MiB of heap for the largest clusters. Give it more, or raise k"
+              .formatted(needed >> 20));
     }
   }
 

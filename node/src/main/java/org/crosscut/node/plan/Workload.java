@@ -33,7 +33,8 @@ public record Workload(
   public Workload {
     require(accounts > 0 && days > 0 && banks > 0, "accounts, days and banks must be positive");
     require(accounts <= Integer.MAX_VALUE, "a consortium has at most 2.1 billion accounts");
-    require(rate > 0 && rate * days <= 1e9, "the rate must be above 0, and a billion / days at most");
+    require(
+        rate > 0 && rate * days <= 1e9, "the rate must be above 0, and a billion / days at most");
     require(crossing >= 0 && crossing <= 1, "the share of crossing pairs must be from 0 to 1");
     require(distinct > 0 && distinct <= 1, "the share of distinct pairs must be above 0, up to 1");
     require(keptIds >= 0, "the number of ids cannot be negative");

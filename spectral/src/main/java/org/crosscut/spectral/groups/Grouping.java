@@ -7,8 +7,9 @@ import java.util.stream.IntStream;
  * sum over accounts of the share of their money that stays in their group, times log₂(reach / its
  * accounts). Modularity would give sets of thousands.
  *
- * <p>No one reach suits both households and groups of hundreds. So it is long, and many payments count for more than one of their sum, which is
- * often chance: shares are flattened, and the tie of two sets is discounted by its standard error. See journal/small-groups.md.
+ * <p>No one reach suits both households and groups of hundreds. So it is long, and many payments
+ * count for more than one of their sum, which is often chance: shares are flattened, and the tie of
+ * two sets is discounted by its standard error. See journal/small-groups.md.
  */
 public final class Grouping {
   public static final int NONE = -1;

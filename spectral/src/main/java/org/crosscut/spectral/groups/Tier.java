@@ -36,7 +36,14 @@ final class Tier {
   private final float[] tie;
   private final int[] tied;
 
-  private Tier(int[] start, int[] target, float[] share, float[] error, int[] size, float[] inside, float[] bits) {
+  private Tier(
+      int[] start,
+      int[] target,
+      float[] share,
+      float[] error,
+      int[] size,
+      float[] inside,
+      float[] bits) {
     this.start = start;
     this.target = target;
     this.share = share;
@@ -54,7 +61,8 @@ final class Tier {
     float[] bits = new float[most + 1];
     for (int s = 1; s <= most; s++)
       bits[s] = (float) (StrictMath.log(REACH / s) / StrictMath.log(2));
-    for (int e = 0; e < start[size.length]; e++) share[e] = (float) Math.sqrt(share[e] * Math.sqrt(share[e]));
+    for (int e = 0; e < start[size.length]; e++)
+      share[e] = (float) Math.sqrt(share[e] * Math.sqrt(share[e]));
     return new Tier(start, target, share, share, size, new float[size.length], bits);
   }
 
@@ -159,7 +167,8 @@ final class Tier {
       int count = 0;
       for (int v = head[group]; v >= 0; v = next[v]) {
         count = addTies(v, label, count, 0);
-        for (int e = start[v]; e < start[v + 1]; e++) squares[label[target[e]]] += error[e] * error[e];
+        for (int e = start[v]; e < start[v + 1]; e++)
+          squares[label[target[e]]] += error[e] * error[e];
         accounts[group] += size[v];
         kept[group] += inside[v];
       }
@@ -168,7 +177,7 @@ final class Tier {
         if (tied[i] != group) {
           ends[at] = tied[i];
           errors[at] = (float) Math.sqrt(squares[tied[i]]);
-sums[at++] = tie[tied[i]];
+          sums[at++] = tie[tied[i]];
         }
         squares[tied[i]] = 0;
         tie[tied[i]] = 0;
