@@ -69,7 +69,7 @@ final class Agenda {
     GOOD,
     /** It still serves, but not for long. */
     WORN,
-    /** There is none, or rounds make their own. */
+    /** There is none, rounds make their own, or it is for another number of workers. */
     USELESS
   }
 

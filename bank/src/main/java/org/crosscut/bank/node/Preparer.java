@@ -73,6 +73,8 @@ final class Preparer {
   private @Nullable Layout layout;
   private BankEvent.@Nullable LaidOut logged;
   private boolean isOutgrown;
+  private int workers;
+  private long workersSinceMillis;
   private long warmedAfterRound = -1;
   private volatile int inLayout;
   private volatile Map<Integer, Districts.Ready> ready = Map.of();
@@ -135,6 +137,9 @@ final class Preparer {
   private void step() {
     long rows = ledger.ownedRows();
     boolean isCalm = agenda.allows(rows, Node.monotonicMillis());
+    int counted = node.workers().size();
+    if (counted != workers) workersSinceMillis = Node.monotonicMillis();
+    workers = counted;
     if (!voter.log().caughtUp() || isInRound()) return;
     try {
       follow(voter.state().layout());
@@ -244,10 +249,14 @@ final class Preparer {
               && logged.files().stream().anyMatch(voter.files()::lacks);
       return isLost ? Agenda.Fit.USELESS : Agenda.Fit.GOOD;
     }
+    // Workers often come one after the other.
+    if (!layout.isFor(workers)
+        && Node.monotonicMillis() - workersSinceMillis >= Agenda.CALM_MILLIS) {
+      return Agenda.Fit.USELESS;
+    }
     boolean isWorn =
         age.compareTo(LAYOUT_LIFE) > 0
             || !layout.isCurrent(ledger.numbering(), voter.members().numbers())
-            || layout.districts() != Layout.districtsFor(layout.pairs(), node.workers().size())
             || ready.values().stream().anyMatch(half -> half.prepared().isWorn());
     return isWorn ? Agenda.Fit.WORN : Agenda.Fit.GOOD;
   }
@@ -259,7 +268,7 @@ final class Preparer {
     try {
       Disk.deleteTree(draft);
       Files.createDirectories(draft);
-      run(LAYOUT, List.of(), node.workers().size(), draft);
+      run(LAYOUT, List.of(), workers, draft);
       List<Path> files =
           IntStream.range(0, Disk.list(draft).size())
               .mapToObj(file -> draft.resolve(Integer.toString(file)))

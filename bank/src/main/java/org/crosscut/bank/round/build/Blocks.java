@@ -1,6 +1,8 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
@@ -8,8 +10,8 @@ import org.crosscut.bsp.Partition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The neighbourhoods that are worth naming, numbered from 1 in order of falling size. Block 0 is
- * the rest.
+ * The neighbourhoods that are worth naming, numbered from 1, and within each district in order of
+ * falling size. Block 0 is the rest.
  *
  * <p>A small rest is dealt among the blocks instead. It has the processors and the accounts that
  * mostly pay other banks, so its tiles would be the slowest of every pass.
@@ -29,14 +31,15 @@ final class Blocks {
   private final @Nullable Partition hosts;
 
   /** {@code sizes} counts the own accounts of each label. */
-  Blocks(Int2IntOpenHashMap sizes) {
-    long[] large =
+  Blocks(Int2IntOpenHashMap sizes, int districts) {
+    long[] falling =
         sizes.int2IntEntrySet().stream()
             .filter(size -> size.getIntValue() >= SMALLEST_BLOCK)
             .mapToLong(size -> (long) -size.getIntValue() << Integer.SIZE | size.getIntKey())
             .sorted()
             .limit(Numbering.MOST_BLOCKS - 1)
             .toArray();
+    long[] large = dealt(falling, districts);
     int[] starts = new int[large.length + 1];
     for (int i = 0; i < large.length; i++) {
       blockOfLabel.put((int) large[i], i + 1);
@@ -49,10 +52,27 @@ final class Blocks {
   }
 
   /**
+   * Each goes to the district that has fewest accounts. A large block costs more for each pair, and
+   * the first range would otherwise have them all.
+   */
+  private static long[] dealt(long[] falling, int districts) {
+    long[] accounts = new long[districts];
+    LongArrayList[] byDistrict = new LongArrayList[districts];
+    Arrays.setAll(byDistrict, _ -> new LongArrayList());
+    for (long block : falling) {
+      int least = 0;
+      for (int d = 1; d < districts; d++) least = accounts[d] < accounts[least] ? d : least;
+      accounts[least] -= block >> Integer.SIZE;
+      byDistrict[least].add(block);
+    }
+    return Arrays.stream(byDistrict).flatMapToLong(LongArrayList::longStream).toArray();
+  }
+
+  /**
    * Replaces each id's label by its block, which is 0 for one with no pair, and returns the number
    * of blocks.
    */
-  static int nameInPlace(Holders holders, byte[] degree, int[] label) {
+  static int nameInPlace(Holders holders, byte[] degree, int[] label, int districts) {
     List<Int2IntOpenHashMap> parts =
         Parallel.mapRanges(
             label.length, GRAIN, (from, to) -> sizes(holders, degree, label, from, to));
@@ -60,7 +80,7 @@ final class Blocks {
     Int2IntOpenHashMap sizes =
         new Int2IntOpenHashMap(parts.stream().mapToInt(Int2IntOpenHashMap::size).sum());
     parts.forEach(part -> part.forEach(sizes::addTo));
-    Blocks blocks = new Blocks(sizes);
+    Blocks blocks = new Blocks(sizes, districts);
     Parallel.forRange(
         label.length,
         GRAIN,

@@ -51,10 +51,11 @@ final class Founding {
     byte[] degree = new byte[byId.length];
     label(payments, byId, degree, progress);
     Holders holders = payments.holders();
-    int blocks = Blocks.nameInPlace(holders, degree, byId);
+    int districts = Layout.districtsFor(payments.pairs(), workers);
+    int blocks = Blocks.nameInPlace(holders, degree, byId, districts);
     Numbering numbering = new Numbering(holders, degree, byId, blocks, hasSpares);
     holders.forgetHashes();
-    plan = numbering.plan(Layout.districtsFor(payments.pairs(), workers));
+    plan = numbering.plan(districts);
     return numbering.ghostBank();
   }
 

@@ -34,7 +34,7 @@ import org.crosscut.ledger.store.ByteHash;
  *
  * <pre>
  * Head     = Envelope("crosscut.layout", 1, name:u64 numbering:u64 members:ints accounts:varint
- *                     pairs:longs inside:longs strangers:varint Plan)
+ *                     pairs:longs inside:longs strangers:varint Plan [workers:varint])
  * Vertices = Envelope("crosscut.layout-part", 1, vertex:i32le*)     by id, or -1; 2^20 a file
  * Banks    = Envelope("crosscut.layout-part", 1, place:u8*)         by ghost; 2^22 a file
  * </pre>
@@ -72,6 +72,7 @@ public final class Layout {
   private final long[] inside;
   private final long strangers;
   private final Plan plan;
+  private final int workers;
 
   /** Reads the first of the files that {@link #encode} gave now, and the others at each use. */
   public Layout(IntFunction<byte[]> files) {
@@ -85,6 +86,7 @@ public final class Layout {
     inside = in.readLongs();
     strangers = in.readVarLong();
     plan = Plan.read(in);
+    workers = in.remaining() > 0 ? in.readVarInt() : 0;
     in.expectEnd();
   }
 
@@ -120,6 +122,7 @@ public final class Layout {
       out.writeLongs(byDistrict(share.pairs(), Tile.INSIDE));
       out.writeVarLong(share.residue().strangers());
       founding.plan().write(out);
+      out.writeVarInt(workers);
       name = ByteHash.of(name, out.lendArray(), 0, out.size());
       files.addFirst(
           Envelope.seal(FORMAT, 1, new ByteWriter().writeLong(name).toArray(), out.toArray()));
@@ -183,6 +186,11 @@ public final class Layout {
 
   public int districts() {
     return pairs.length;
+  }
+
+  /** Whether one that was made for so many workers would have no other districts. */
+  public boolean isFor(int workersNow) {
+    return districtsFor(pairs(), workers) == districtsFor(pairs(), workersNow);
   }
 
   /** Without those of newcomers. */

@@ -96,7 +96,7 @@ class FoundingTest {
   void aSmallRestIsDealtAmongTheBlocksByTheirSizes() {
     Int2IntOpenHashMap sizes = new Int2IntOpenHashMap(Map.of(1, 30_000, 2, 10_000));
     IntStream.range(3, 1003).forEach(lone -> sizes.put(lone, 1));
-    Blocks blocks = new Blocks(sizes);
+    Blocks blocks = new Blocks(sizes, 1);
     assertEquals(750, IntStream.range(3, 1003).filter(lone -> blocks.of(lone) == 1).count(), 50);
     assertEquals(0, IntStream.range(3, 1003).filter(lone -> blocks.of(lone) == 0).count());
   }

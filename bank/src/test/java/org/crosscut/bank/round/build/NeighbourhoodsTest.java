@@ -95,7 +95,7 @@ class NeighbourhoodsTest {
                     }
                   });
       double within = pairs[0] / (pairs[0] + pairs[1]);
-      System.out.println("WITHIN " + within);
+
       assertEquals(8, tiles.districts());
       assertTrue(within > 0.6, within + " of the pairs are within districts");
     } finally {

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.slow;
 
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -19,6 +21,10 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
 final class Links {
   /** Up to here, counting each pair's place is faster than a sort's guesses at branches. */
   private static final int FEW = 24;
+
+  private static final int LONGEST_WHOLE = 1 << 16;
+  private static final int PAYERS_A_RUN = 1 << 10;
+  private static final int PAYERS_A_JOINING_ONE = 16;
 
   private final long[] unsorted = new long[FEW];
   private final PairsBuilder.Writer out;
@@ -56,10 +62,11 @@ final class Links {
   private void eliminate(TileRows rows) {
     int[] start = rows.start();
     for (int row = 0; row + 1 < start.length; row++) {
-      if (start[row + 1] - start[row] > 1) {
-        int length = mergeCoresInPlace(start[row], start[row + 1], rows.target(), rows.weight());
-        sort(rows, start[row], length);
-        link(rows.from() + row, length, rows.target());
+      int ghost = rows.from() + row;
+      if (start[row + 1] - start[row] > LONGEST_WHOLE) {
+        eliminateInParts(ghost, start[row], start[row + 1], rows.target(), rows.weight());
+      } else if (start[row + 1] - start[row] > 1) {
+        eliminate(ghost, start[row], start[row + 1], rows.target(), rows.weight());
       }
     }
     Long2DoubleMaps.fastForEach(
@@ -69,6 +76,31 @@ final class Links {
                 (int) (link.getLongKey() >>> Integer.SIZE),
                 (int) link.getLongKey(),
                 (float) link.getDoubleValue()));
+  }
+
+  private void eliminate(long ghost, int from, int to, int[] code, float[] weight) {
+    int length = mergeCoresInPlace(from, to, code, weight);
+    sort(weight, from, length);
+    link(ghost, length, code);
+  }
+
+  /**
+   * Splitting a ghost only raises resistances. A merchant becomes one for each run of its payers,
+   * whose links stay within a tile. A few payers of each run give half of their weight to one more.
+   */
+  private void eliminateInParts(int ghost, int from, int to, int[] code, float[] weight) {
+    IntArrayList joining = new IntArrayList();
+    FloatArrayList halves = new FloatArrayList();
+    for (int first = from; first < to; first += PAYERS_A_RUN) {
+      int end = Math.min(to, first + PAYERS_A_RUN);
+      for (int i = first; i < end; i += PAYERS_A_JOINING_ONE) {
+        weight[i] /= 2;
+        joining.add(code[i]);
+        halves.add(weight[i]);
+      }
+      eliminate(Hashing.mix(ghost, first), first, end, code, weight);
+    }
+    eliminate(ghost, 0, joining.size(), joining.elements(), halves.elements());
   }
 
   /** Adds up most of a row's pairs with each core, and returns how many are left. */
@@ -86,13 +118,13 @@ final class Links {
     return end - from;
   }
 
-  private void sort(TileRows rows, int first, int length) {
+  private void sort(float[] weight, int first, int length) {
     if (pairs.length < length) {
       pairs = new long[length];
       rest = new double[length + 1];
     }
     for (int i = 0; i < length; i++) {
-      pairs[i] = Heaviest.of(rows.weight()[first + i], first + i);
+      pairs[i] = Heaviest.of(weight[first + i], first + i);
     }
     if (length > FEW) {
       LongArrays.radixSort(pairs, 0, length);
@@ -113,10 +145,9 @@ final class Links {
   }
 
   /** Each payer is joined to a heavier one, drawn by weight. */
-  private void link(int ghost, int length, int[] code) {
+  private void link(long ghost, int length, int[] code) {
     for (int i = 0; i < length - 1; i++) {
-      double point =
-          rest[i + 1] * Hashing.unit(Hashing.mix(seed, (long) ghost << Integer.SIZE | i));
+      double point = rest[i + 1] * Hashing.unit(Hashing.mix(seed, ghost << Integer.SIZE | i));
       int low = i + 1;
       for (int span = length - low; span > 1; span -= span / 2) {
         low += span / 2 & (int) (Double.doubleToRawLongBits(point - rest[low + span / 2]) >> 63);
