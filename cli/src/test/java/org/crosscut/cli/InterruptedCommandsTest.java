@@ -74,6 +74,8 @@ class InterruptedCommandsTest {
             "candidates.csv",
             "clustering.json",
             "clusters.csv",
+            "group_members.csv",
+            "groups.csv",
             "labels.csv",
             "members.csv",
             "payments.csv"),

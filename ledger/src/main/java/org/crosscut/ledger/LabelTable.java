@@ -301,6 +301,11 @@ public final class LabelTable {
     return bucketOf(account.getBytes(UTF_8));
   }
 
+  /** That of the name with this {@link #hash}. */
+  public int bucketOfHash(long hash) {
+    return Names.rangeOf(hash, buckets);
+  }
+
   /** In the table's order. */
   public List<Label> labelsIn(int bucket) {
     List<Label> labels = new ArrayList<>();
@@ -316,7 +321,7 @@ public final class LabelTable {
   }
 
   private int bucketOf(byte[] name) {
-    return Names.rangeOf(hash(name, 0, name.length), buckets);
+    return bucketOfHash(hash(name, 0, name.length));
   }
 
   private Bucket bucket(int number) {

@@ -1,5 +1,6 @@
 package org.crosscut.webtest;
 
+import java.util.function.Supplier;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -101,6 +102,13 @@ class Consortium implements AutoCloseable {
 
   final Manifest round(int k) {
     return cluster().client().round(RoundRequest.of(k), Reporter.SILENT);
+  }
+
+  final void awaitGroups(String... sites) {
+    for (String site : sites) {
+      Supplier<String> state = () -> at(site).json(Published.LATEST).at("/groups/state").asString();
+      await(site + " has its groups", () -> state.get().equals("ready"));
+    }
   }
 
   final void save(String bank, Request batch) {

@@ -57,10 +57,10 @@ record Description(JsonNode document) {
         return text.path("requestBody").path("content").has("text/csv")
             ? exampleBatch()
             : Request.postJson(
-                path.replaceAll("\\{(id|rank)}", "1").replace("{case}", "F9-9@9"), Map.of());
+                path.replaceAll("\\{(id|rank|group)}", "1").replace("{case}", "F9-9@9"), Map.of());
       }
       String filled =
-          path.replaceAll("\\{(id|rank|cluster)}", "1")
+          path.replaceAll("\\{(id|rank|cluster|group)}", "1")
               .replace("{case}", Published.CASE)
               .replace("{lead}", "F1-1")
               .replace("{file}", "main.js")

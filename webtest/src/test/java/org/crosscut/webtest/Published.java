@@ -86,6 +86,7 @@ final class Published extends Consortium {
     saveOddRing();
     saveFlow(payments);
     round(K);
+    awaitGroups("hub", "bank0");
     save("bank0", Request.postJson(LATEST + "/flows/1/pin", Map.of("note", "seen")));
     save(
         "bank2",
@@ -95,6 +96,7 @@ final class Published extends Consortium {
                 .mapToObj(i -> "bank2,payer%d,bank2,payee%d,%d".formatted(i, i, 1 + i % 9))
                 .toArray(String[]::new)));
     round(K);
+    awaitGroups("hub", "bank0", "bank1", "bank2");
     await("the hub has logged both rounds", () -> at("hub").roundSteps().size() == 4);
   }
 

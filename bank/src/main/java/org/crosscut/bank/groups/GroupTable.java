@@ -1,5 +1,12 @@
 package org.crosscut.bank.groups;
 
+import java.util.stream.LongStream;
+import java.util.function.IntConsumer;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.BitSet;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,20 +63,55 @@ public final class GroupTable {
     return found.stream().filter(member -> member.label.account().equals(account)).findAny();
   }
 
+  /** An account's hash, which is the same in every clustering. */
+  public static long markOf(String account) {
+    byte[] name = account.getBytes(UTF_8);
+    return LabelTable.hash(name, 0, name.length);
+  }
+
+  /** The groups of those accounts with these marks that have one, by mark. */
+  public Map<Long, Integer> numbersOf(long[] marks) {
+    BitSet buckets = new BitSet();
+    for (long mark : marks) buckets.set(labels.bucketOfHash(mark));
+    long[] wanted = LongStream.of(marks).sorted().toArray();
+    Map<Long, Integer> found = new HashMap<>();
+    scan(
+        buckets::get,
+        _ -> true,
+        member -> {
+          long mark = markOf(member.label.account());
+          if (Arrays.binarySearch(wanted, mark) >= 0) found.put(mark, member.group);
+        });
+    return found;
+  }
+
   /** Visits the members of some groups, in the table's order. This reads five bytes an account. */
   public void forEach(IntPredicate groups, Consumer<Member> action) {
+    scan(_ -> true, groups, action);
+  }
+
+  /** Gives the group of each account that has one, and reads no name. */
+  public void forEachNumber(IntConsumer action) {
+    forEach(
+        group -> {
+          action.accept(group);
+          return false;
+        },
+        _ -> {});
+  }
+
+  private void scan(IntPredicate buckets, IntPredicate groups, Consumer<Member> action) {
     for (int part = 0; part < parts.size(); part++) {
       int first = part * bucketsAPart;
       read(
           part,
           file -> {
-            for (int block = 0, bucket = 0; block < file.count(); block++) {
-              GroupPart some = GroupPart.read(file, block);
-              for (int left = GroupPart.BUCKETS_A_BLOCK;
-                  left > 0 && bucket < bucketsAPart;
-                  left--) {
-                visit(some, first + bucket++, groups, action);
-              }
+            GroupPart some = null;
+            for (int bucket = 0; bucket < bucketsAPart; bucket++) {
+              if (bucket % GroupPart.BUCKETS_A_BLOCK == 0) some = null;
+              if (!buckets.test(first + bucket)) continue;
+              if (some == null) some = GroupPart.read(file, bucket / GroupPart.BUCKETS_A_BLOCK);
+              visit(some, first + bucket, groups, action);
             }
           });
     }

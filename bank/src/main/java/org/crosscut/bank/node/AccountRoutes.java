@@ -46,6 +46,7 @@ final class AccountRoutes {
   private final ServedClusterings servedClusterings;
   private final LabelTables tables;
   private final FlowEvidenceRoutes flows;
+  private final OwnGroups groups;
   private final Desk desk;
 
   AccountRoutes(
@@ -53,12 +54,14 @@ final class AccountRoutes {
       ServedClusterings servedClusterings,
       LabelTables tables,
       FlowEvidenceRoutes flows,
+      OwnGroups groups,
       Desk desk) {
     this.bank = voter.node().config().site();
     this.files = voter.files();
     this.servedClusterings = servedClusterings;
     this.tables = tables;
     this.flows = flows;
+    this.groups = groups;
     this.desk = desk;
   }
 
@@ -128,22 +131,11 @@ final class AccountRoutes {
             picked.stale(),
             rank.orElse(null),
             ring,
-            groupOf(label, picked),
+            groups.idOf(label.account(), picked),
             flows.idsWith(label.account(), picked.clustering()),
             watch != null ? true : null,
             watch,
             notes.ifAny()));
-  }
-
-  private @Nullable String groupOf(LabelTable.Label label, ServedClusterings.Picked picked) {
-    String name = LabelTables.nameIn(picked.clustering());
-    return picked
-        .clustering()
-        .groups(Grouped.State.READY)
-        .flatMap(ready ->
-            tables.read(name, table -> new GroupTable(table, ready, files).find(label.account())))
-        .map(member -> ListedGroup.id(picked.id(), member.group()))
-        .orElse(null);
   }
 
   private void pseudonyms(Context request) {

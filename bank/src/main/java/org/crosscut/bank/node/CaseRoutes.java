@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
@@ -38,8 +40,27 @@ record CaseRoutes(
   private static final String ONE = "/v1/cases/{case}";
   private static final long ROW_BYTES = 3000;
 
-  /** What a request to pin names: two replies of one clustering. */
-  record Subject(Picked picked, Lead lead, Object listing, Object evidence) {}
+  /**
+   * What a request to pin names: two replies of one clustering.
+   *
+   * @param id the lead's, unless that is a group's of an earlier night
+   */
+  record Subject(Picked picked, String id, Lead lead, @Nullable Likeness likeness, Object listing, Object evidence) {
+    Subject(Picked picked, Lead lead, Object listing, Object evidence) {
+      this(picked, lead.id(), lead, null, listing, evidence);
+    }
+
+    private PinnedCase asCase(Note note) {
+      return new PinnedCase(
+          id,
+          picked.id(),
+          picked.manifest().requestedAt(),
+          picked.banks(),
+          note,
+          Json.MAPPER.valueToTree(listing),
+          Json.MAPPER.getNodeFactory().pojoNode(evidence));
+    }
+  }
 
   private record Row(
       String name, String id, long clustering, Note pinned, @JsonRawValue String listing) {
@@ -76,17 +97,23 @@ record CaseRoutes(
         r -> pin(r, Decisions.note(r, Deed.PIN), subject.apply(r)));
   }
 
+  /** Lets its members and payments be downloaded as those of a case, pinned or not. */
+  void addFiles(Api api, String path, Function<Context, Subject> subject) {
+    for (CaseTable table : List.of(CaseTable.MEMBERS, CaseTable.PAYMENTS)) {
+      api.get(
+          path + table.file.replace("case-", "/"),
+          Api.ANALYSIS,
+          Action.DOWNLOAD_MEMBERS,
+          request -> {
+            byte[] json = Json.write(subject.apply(request).asCase(new Note("", "", Instant.EPOCH)));
+            var rows = table.rows(voter.node().config().site(), Json.read(json, PinnedCase.class), false).toList();
+            MemberRoutes.csv(request, table.header(), csv -> rows.forEach(csv::writeRecord));
+          });
+    }
+  }
+
   private void pin(Context request, Note note, Subject subject) {
-    Picked picked = subject.picked;
-    PinnedCase asked =
-        new PinnedCase(
-            subject.lead.id(),
-            picked.id(),
-            picked.manifest().requestedAt(),
-            picked.banks(),
-            note,
-            Json.MAPPER.valueToTree(subject.listing),
-            Json.MAPPER.getNodeFactory().pojoNode(subject.evidence));
+    PinnedCase asked = subject.asCase(note);
     byte[] json = Json.write(asked);
     if (json.length > Pins.MOST_BYTES_A_CASE) {
       throw new ApiError(
@@ -95,7 +122,7 @@ record CaseRoutes(
               .formatted(Pins.MOST_BYTES_A_CASE >> 20));
     }
     String name = asked.name();
-    Step step = Step.onCase(Deed.PIN, asked.id(), picked.id(), note);
+    Step step = Step.onCase(Deed.PIN, asked.id(), asked.clustering(), note).about(subject.likeness);
     Decisions.Look look =
         () -> {
           PinnedCase old = pins.cover(name).orElse(null);
@@ -196,7 +223,7 @@ record CaseRoutes(
         find(name.toUpperCase(Locale.ROOT), reading)
             .orElseThrow(() -> new ApiError(404, "this bank has no pinned case of that name"));
     Call.of(request).aboutRound(found.clustering());
-    Call.of(request).aboutCandidate(found.rank());
+    if (found.rank() > 0) Call.of(request).aboutCandidate(found.rank());
     return found;
   }
 

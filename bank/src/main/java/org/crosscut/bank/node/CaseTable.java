@@ -9,8 +9,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The files of pinned cases. Flows and rings share them; a ring has no nodes and no dates, and each
- * kind has its own totals.
+ * The files of pinned cases. All leads share them; only a flow has nodes, a ring has no dates, and a flow has its own totals.
  */
 enum CaseTable {
   CASES("cases.csv", "id,clustering,rank,shape,accounts,banks,score,reason,note,by,at"),

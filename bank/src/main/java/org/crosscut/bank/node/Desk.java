@@ -207,6 +207,15 @@ final class Desk implements Dismissals {
     return notebook.watches().stream().map(line -> line.subject.name()).toList();
   }
 
+  /** Of the groups that have notes, by id, the oldest first. */
+  synchronized Map<String, Likeness> likenesses() {
+    Map<String, Likeness> all = new LinkedHashMap<>();
+    for (Line line : notebook.lines()) {
+      if (line.likeness != null) all.put(line.subject.name(), line.likeness);
+    }
+    return all;
+  }
+
   @Override
   public synchronized Map<Integer, Note> dismissalsOf(String id) {
     Map<Integer, Note> notes = new LinkedHashMap<>();

@@ -29,13 +29,17 @@ record DeskRoutes(ServedClusterings servedClusterings, Desk desk, Decisions deci
       @Nullable List<Note> otherDismissals,
       @Nullable List<Remark> notes) {}
 
+  /** What a request names. Only a group has a likeness. */
+  record Matter(Lead lead, @Nullable Likeness likeness) {}
+
   void add(Api api) {
     api.get("/v1/leads/{lead}/notes", Api.ANALYSIS, this::notes);
-    addKind(api, CandidateRoutes.PATH, this::ring);
-    addKind(api, FlowRoutes.PATH, this::flow);
+    addKind(api, CandidateRoutes.PATH, (r, picked) -> new Matter(ring(r, picked), null));
+    addKind(api, FlowRoutes.PATH, (r, picked) -> new Matter(flow(r, picked), null));
   }
 
-  private void addKind(Api api, String path, BiFunction<Context, Picked, Lead> lead) {
+  /** Lets what is under the path be dismissed and restored. */
+  void addKind(Api api, String path, BiFunction<Context, Picked, Matter> lead) {
     api.post(path + "/dismiss", Api.ANALYSIS, Action.DISMISS, r -> decide(r, Deed.DISMISS, lead));
     api.post(path + "/restore", Api.ANALYSIS, Action.RESTORE, r -> decide(r, Deed.RESTORE, lead));
   }
@@ -51,13 +55,14 @@ record DeskRoutes(ServedClusterings servedClusterings, Desk desk, Decisions deci
     return Lead.flow(servedClusterings.flows(picked.clustering()).trails().get(rank - 1));
   }
 
-  private void decide(Context request, Deed deed, BiFunction<Context, Picked, Lead> named) {
+  private void decide(Context request, Deed deed, BiFunction<Context, Picked, Matter> named) {
     Note note = Decisions.note(request, deed);
     Picked picked = servedClusterings.pick(request);
-    Lead lead = named.apply(request, picked);
+    Matter matter = named.apply(request, picked);
+    Lead lead = matter.lead;
     decisions.make(
         request,
-        new Step(deed, lead.id(), lead.revision(), picked.id(), note),
+        new Step(deed, lead.id(), lead.revision(), picked.id(), note).about(matter.likeness),
         () -> {
           Dismissals.Standing standing = desk.standing(lead);
           return new Decisions.Scene(standing.all(), standing.dismissed());

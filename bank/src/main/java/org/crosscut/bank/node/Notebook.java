@@ -50,7 +50,8 @@ final class Notebook {
       Note note,
       @Nullable Deed deed,
       @Nullable Long clustering,
-      @Nullable Boolean carried) {}
+      @Nullable Boolean carried,
+ @Nullable Likeness likeness) {}
 
   /** Its text is {@link OffHeap}, since all together may take over 50 MB. */
   static final class Line {
@@ -58,6 +59,7 @@ final class Notebook {
     final Subject subject;
     final @Nullable Integer revision;
     final @Nullable Long clustering;
+    final @Nullable Likeness likeness;
     final boolean isCarried;
     private final OffHeap note;
     private boolean stands;
@@ -67,6 +69,7 @@ final class Notebook {
       subject = step.subject();
       revision = step.revision();
       clustering = step.clustering();
+      likeness = step.likeness();
       note = new OffHeap(Json.write(step.note()));
       this.stands = stands;
       this.isCarried = isCarried;
@@ -76,7 +79,7 @@ final class Notebook {
     Line(Saved saved) {
       Deed deed = Objects.requireNonNullElse(saved.deed, Step.standingDeed(saved.revision));
       this(
-          new Step(deed, saved.name, saved.revision, saved.clustering, saved.note),
+          new Step(deed, saved.name, saved.revision, saved.clustering, saved.note, saved.likeness),
           saved.deed == null,
           saved.carried != null);
     }
@@ -89,7 +92,8 @@ final class Notebook {
           note(),
           stands ? null : deed,
           clustering,
-          isCarried ? true : null);
+          isCarried ? true : null,
+ likeness);
     }
 
     Note note() {
@@ -98,7 +102,7 @@ final class Notebook {
 
     State state() {
       return new State(
-          new Step(deed, subject.name(), revision, clustering, note()), stands, isCarried);
+          new Step(deed, subject.name(), revision, clustering, note(), likeness), stands, isCarried);
     }
   }
 

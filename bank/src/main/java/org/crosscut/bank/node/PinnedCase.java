@@ -7,10 +7,10 @@ import org.crosscut.site.http.Dismissals.Note;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A flow or a ring candidate as this bank saw it in one clustering. It holds the replies that the
+ * A lead as this bank saw it in one clustering. It holds the replies that the
  * clustering gave, and so needs nothing else to be shown.
  *
- * @param id the flow's or the ring's
+ * @param id the lead's
  * @param requestedAt the clustering's, as are the {@code banks}
  * @param listing its row in the list
  * @param evidence this bank's accounts and payments in it
@@ -55,7 +55,8 @@ record PinnedCase(
     return listing.path("absorbed").valueStream().map(JsonNode::asString).toList();
   }
 
+  /** 0 for a group that was not listed. */
   int rank() {
-    return listing.path("rank").asInt();
+    return listing.path("rank").asInt(0);
   }
 }

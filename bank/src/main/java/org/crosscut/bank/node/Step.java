@@ -11,9 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param name the lead's id, or the account's
  * @param revision of the members that are dismissed or restored
  * @param clustering in which a lead was decided on; with the id, it names a case
+ * @param likeness of a group, whose id does not last
  */
 record Step(
-    Deed deed, String name, @Nullable Integer revision, @Nullable Long clustering, Note note) {
+    Deed deed, String name, @Nullable Integer revision, @Nullable Long clustering, Note note, @Nullable Likeness likeness) {
+
+  Step(Deed deed, String name, @Nullable Integer revision, @Nullable Long clustering, Note note) {
+    this(deed, name, revision, clustering, note, null);
+  }
+
+  /** An undoing leaves the likeness as it was, or a group could drift far by small steps. */
+  Step about(@Nullable Likeness group) {
+    return deed.undoes() ? this : new Step(deed, name, revision, clustering, note, group);
+  }
 
   /** What has a list of notes. An account's id may look like a lead's. */
   record Subject(boolean isAccount, String name) {}

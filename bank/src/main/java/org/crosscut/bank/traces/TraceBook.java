@@ -320,6 +320,11 @@ public final class TraceBook {
     return List.copyOf(traces.values());
   }
 
+  /** The accounts that have an alert which is still kept. */
+  public synchronized Set<String> alertedAccounts() {
+    return alerts.values().stream().map(Place::account).collect(Collectors.toSet());
+  }
+
   synchronized List<Trace> tracesAt(String account) {
     return tracesByAccount.getOrDefault(account, Set.of()).stream().map(traces::get).toList();
   }

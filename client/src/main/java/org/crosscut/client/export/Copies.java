@@ -39,7 +39,7 @@ final class Copies {
           "cross_bank_pairs",
           "clustering");
   private static final Set<String> REAL_NUMBERS =
-      Set.of("volume", "cut", "conductance", "cross_bank_share", "links", "score");
+      Set.of("volume", "cut", "conductance", "cross_bank_share", "links", "score", "kept");
 
   /** These may be empty, which is null in Parquet. */
   private static final Set<String> WHOLE_IF_KNOWN =
@@ -95,11 +95,7 @@ final class Copies {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv)) {
       Iterator<CsvRecord> rows = reader.iterator();
       List<String> names = rows.next().getFields();
-      // Beside a rank, a candidate is an id.
-      List<String> kinds =
-          names.stream()
-              .map(n -> n.equals("candidate") && names.contains("rank") ? "id" : n)
-              .toList();
+      List<String> kinds = names.stream().map(name -> kindOf(name, names)).toList();
       MessageType schema =
           new MessageType(
               "row",
@@ -124,6 +120,17 @@ final class Copies {
         }
       }
     }
+  }
+
+  /** The column whose type this one has, in a table with those. */
+  private static String kindOf(String name, List<String> names) {
+    return switch (name) {
+      case "candidate" -> names.contains("rank") ? "id" : name;
+      // A case may be of a group that was not listed.
+      case "rank", "banks" -> names.contains("case") ? "earlier_rank" : name;
+      case "score" -> names.contains("case") ? AMOUNT : name;
+      default -> name;
+    };
   }
 
   private static Type typeOf(String column, String name) {

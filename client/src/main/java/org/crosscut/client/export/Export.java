@@ -54,6 +54,8 @@ public final class Export {
   static final String FLOWS = "flows";
   static final String FLOW_MEMBERS = "flow_members";
   static final String FLOW_PAYMENTS = "flow_payments";
+  static final String GROUPS = "groups";
+  static final String GROUP_MEMBERS = "group_members";
 
   /** The banks' pinned cases, which belong to no one clustering. */
   private static final List<String> CASE_TABLES = List.of("cases", "case_members", "case_payments");
@@ -61,12 +63,12 @@ public final class Export {
   /** The tables that name accounts, which only banks have. */
   private static final List<String> ACCOUNT_TABLES =
       Stream.concat(
-              Stream.of(LABELS, MEMBERS, PAYMENTS, FLOW_MEMBERS, FLOW_PAYMENTS),
+              Stream.of(LABELS, MEMBERS, PAYMENTS, FLOW_MEMBERS, FLOW_PAYMENTS, GROUP_MEMBERS),
               CASE_TABLES.stream())
           .toList();
 
   private static final List<String> TABLES =
-      Stream.concat(ACCOUNT_TABLES.stream(), Stream.of(CLUSTERS, CANDIDATES, FLOWS)).toList();
+      Stream.concat(ACCOUNT_TABLES.stream(), Stream.of(CLUSTERS, CANDIDATES, FLOWS, GROUPS)).toList();
 
   /** Files beyond those that every export has. */
   public enum Extra {
@@ -122,7 +124,7 @@ public final class Export {
   public static void prepare(Path out, Path input) throws IOException {
     EarlierExport.in(Files.createDirectories(out))
         .requireRoomFor(
-            Stream.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES)
+            Stream.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES, GROUPS, GROUP_MEMBERS)
                 .map(table -> table + ".csv")
                 .toList());
     for (String name : filesIn(out)) {
@@ -180,6 +182,13 @@ public final class Export {
     List<String> pinning =
         banks.stream().filter(bank -> hasCases.get(banks.indexOf(bank))).toList();
     if (pinning.isEmpty()) absent.addAll(CASE_TABLES);
+    List<SiteClient> sites =
+        Stream.concat(Stream.of(overview), banks.stream().map(cluster::site)).toList();
+    if (AwaitedGroups.areReady(sites, id, reporter)) {
+      PagedTable.writeGroups(overview, id, csv(GROUPS));
+    } else {
+      absent.addAll(List.of(GROUPS, GROUP_MEMBERS));
+    }
     for (String table : ACCOUNT_TABLES) {
       if (absent.contains(table)) continue;
       gatherFromBanks(CASE_TABLES.contains(table) ? pinning : banks, table, counts.get(table));

@@ -1,5 +1,6 @@
 package org.crosscut.client.export;
 
+import java.util.function.Consumer;
 import static java.util.stream.Collectors.joining;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -78,6 +79,16 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
     return Optional.of(new PagedTable(List.of(columns.split(",")), fetch(site, id, "flows")));
   }
 
+  /** Writes them page by page, since there may be hundreds of thousands. */
+  static void writeGroups(SiteClient site, long id, Path file) throws IOException {
+    List<String> columns =
+        List.of("rank,id,cluster,accounts,banks,kept,score".split(","));
+    try (CsvWriter csv = CsvFiles.writer(file)) {
+      csv.writeRecord(columns);
+      forEachRow(site, id, "groups", "&sort=rank", row -> csv.writeRecord(cells(columns, row)));
+    }
+  }
+
   /** These flows, but with the watched ones that a bank lists, which only it may know. */
   PagedTable withWatchedFlowsOf(SiteClient bank, long id) {
     Stream<JsonNode> shared =
@@ -106,22 +117,28 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
 
   private static List<JsonNode> fetch(SiteClient site, long id, String name, String filter) {
     List<JsonNode> rows = new ArrayList<>();
+    forEachRow(site, id, name, filter, rows::add);
+    return rows;
+  }
+
+  private static void forEachRow(
+      SiteClient site, long id, String name, String filter, Consumer<JsonNode> action) {
+    int done = 0;
     while (true) {
       String query =
           "?offset="
-              + rows.size()
+              + done
               + "&limit="
               + PAGE_ROWS
               + filter
               + (name.equals("clusters") ? "" : "&dismissed=show");
       JsonNode page =
           site.send(Request.get("/v1/clusterings/" + id + "/" + name + query)).orFail().json();
-      rows.addAll(page.path(name).values());
-      if (rows.size() >= page.path("total").asLong()) {
-        return rows;
-      }
+      page.path(name).forEach(action);
+      done += page.path(name).size();
+      if (done >= page.path("total").asLong()) return;
       if (page.path(name).isEmpty()) {
-        throw new Failure(site.site() + " ended the " + name + " early, at row " + rows.size());
+        throw new Failure(site.site() + " ended the " + name + " early, at row " + done);
       }
     }
   }
@@ -154,9 +171,13 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
     try (CsvWriter csv = CsvFiles.writer(file)) {
       csv.writeRecord(columns);
       for (JsonNode row : rows) {
-        csv.writeRecord(columns.stream().map(name -> cell(row.path(name))).toList());
+        csv.writeRecord(cells(columns, row));
       }
     }
+  }
+
+  private static List<String> cells(List<String> columns, JsonNode row) {
+    return columns.stream().map(name -> cell(row.path(name))).toList();
   }
 
   /** A list becomes {@code 3|8}, and a map {@code north=5|south=2}. */

@@ -1,5 +1,6 @@
 package org.crosscut.hub.node;
 
+import org.crosscut.site.http.GroupRoutes;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,6 +52,7 @@ public final class HubNode {
       RoundDesk desk = new RoundDesk(voter, jury);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, Dismissals.NONE);
+      GroupRoutes.add(api, servedClusterings);
       HubRoutes.add(api, servedClusterings, desk, new Timelines(voter));
       Promotion.add(api, voter);
       RoundWatch.start(voter, api);

@@ -1,5 +1,6 @@
 package org.crosscut.site.http;
 
+import java.util.stream.Stream;
 import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -43,6 +44,11 @@ public interface Dismissals {
 
     public static Lead flow(Trail trail) {
       return of(trail, Flow::id);
+    }
+
+    /** All that its notes may be under. */
+    public Stream<String> ids() {
+      return Stream.concat(Stream.of(id), absorbed.stream());
     }
 
     private static Lead of(Trail trail, Function<Trail.Id, String> spelling) {

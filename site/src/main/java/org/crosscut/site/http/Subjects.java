@@ -43,8 +43,9 @@ record Subjects(String site, ServedClusterings clusterings) {
     }
   }
 
-  /** Finds the ring or flow that the path names, if it names one. */
+  /** Finds the lead that the path names, if it names one. */
   void findLead(Call call, Context request) {
+    if (request.pathParamMap().containsKey("group")) GroupRoutes.named(request, clusterings);
     if (!request.pathParamMap().containsKey("rank")) return;
     ServedClusterings.Picked picked = clusterings.pick(request);
     int rank =

@@ -1,0 +1,68 @@
+package org.crosscut.client.export;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.protocol.control.Grouped;
+import tools.jackson.databind.JsonNode;
+
+/** Waits for a clustering's groups, which come after it is published. */
+final class AwaitedGroups {
+  private static final Duration PATIENCE = Grouped.PATIENCE.plusMinutes(2);
+
+  /** Without the hub they cannot come, and the other files should not wait for it. */
+  private static final Duration HUB_PATIENCE = Duration.ofSeconds(15);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private AwaitedGroups() {}
+
+  /** Whether all these sites have them. If they should have, the reporter is told why not. */
+  static boolean areReady(List<SiteClient> sites, long id, Reporter reporter) {
+    for (SiteClient site : sites) {
+      if (stateAt(site, id).isMissingNode()) return false;
+      Optional<String> why = await(site, id, reporter);
+      if (why.isPresent()) {
+        reporter.note(
+            "groups.csv and group_members.csv are left out, since %s has no groups: %s."
+                .formatted(site.site(), why.get()));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Empty once they are ready, and else the reason. */
+  private static Optional<String> await(SiteClient site, long id, Reporter reporter) {
+    long began = System.nanoTime();
+    long hubSeen = began;
+    while (true) {
+      JsonNode groups = stateAt(site, id);
+      String state = groups.path("state").asString("");
+      if (state.equals("ready")) return Optional.empty();
+      if (!state.equals("pending")) return Optional.of(groups.path("reason").asString(state));
+      long now = System.nanoTime();
+      if (reachesHub(site)) hubSeen = now;
+      if (now - hubSeen > HUB_PATIENCE.toNanos()) {
+        return Optional.of("it cannot reach the hub. Export again once it can");
+      }
+      if (now - began > PATIENCE.toNanos()) return Optional.of(Grouped.TOO_LATE);
+      reporter.progress("Waiting for the groups at " + site.site());
+      Tasks.sleep(POLL);
+    }
+  }
+
+  private static JsonNode stateAt(SiteClient site, long id) {
+    return site.send(Request.get("/v1/clusterings/" + id)).orFail().json().path("groups");
+  }
+
+  private static boolean reachesHub(SiteClient site) {
+    JsonNode status = site.send(Request.get("/v1/status")).orFail().json();
+    String hub = status.path("hub").asString("hub");
+    return status.path("unreachable").valueStream().map(JsonNode::asString).noneMatch(hub::equals);
+  }
+}
