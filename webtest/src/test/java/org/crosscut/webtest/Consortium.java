@@ -1,6 +1,5 @@
 package org.crosscut.webtest;
 
-import java.util.function.Supplier;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.crosscut.base.Levels;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;

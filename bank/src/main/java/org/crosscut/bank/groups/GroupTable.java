@@ -1,18 +1,19 @@
 package org.crosscut.bank.groups;
 
-import java.util.stream.LongStream;
-import java.util.function.IntConsumer;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.BitSet;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.store.BlockFile;

@@ -85,7 +85,12 @@ public final class BankNode {
           new FlowEvidenceRoutes(config.site(), flowFiles, servedClusterings, role.desk());
       flows.add(api, cases);
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
-      new DeskRoutes(servedClusterings, role.desk(), decisions).add(api);
+      DeskRoutes leads = new DeskRoutes(servedClusterings, role.desk(), decisions);
+      leads.add(api);
+      OwnGroups groups =
+          new OwnGroups(servedClusterings, tables, voter.files(), role.desk(), role.traces());
+      new GroupEvidenceRoutes(voter, servedClusterings, groups, ledger.recent(), role.desk())
+          .add(api, leads, cases);
       new WatchRoutes(voter, ledger, role.desk(), decisions, flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
       intake.takeChangesOnce(() -> voter.level().allows(Levels.FOURTH));
@@ -95,7 +100,7 @@ public final class BankNode {
       currency.start(node, voter.log(), intake);
       new TransferRoutes(api, voter, intake, role.aftermath(voter), role.senders(voter)).add(api);
       new SourceRoutes(voter, ledger, intake, role.aftermath(voter).profiles(intake)).add(api);
-      new AccountRoutes(voter, servedClusterings, tables, flows, role.desk()).add(api);
+      new AccountRoutes(voter, servedClusterings, tables, flows, groups, role.desk()).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
       new MotionRoutes(voter, role).add(api);

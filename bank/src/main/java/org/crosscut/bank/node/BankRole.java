@@ -261,6 +261,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return pins;
   }
 
+  TraceBook traces() {
+    return traces;
+  }
+
   Desk desk() {
     return desk;
   }

@@ -1,10 +1,9 @@
 package org.crosscut.bank.node;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -26,6 +25,7 @@ import org.crosscut.site.http.Remark.Deed;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.ServedClusterings.Picked;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that pin a case, and read the {@link Pins}. A voter that has once caught up reads with
@@ -45,7 +45,13 @@ record CaseRoutes(
    *
    * @param id the lead's, unless that is a group's of an earlier night
    */
-  record Subject(Picked picked, String id, Lead lead, @Nullable Likeness likeness, Object listing, Object evidence) {
+  record Subject(
+      Picked picked,
+      String id,
+      Lead lead,
+      @Nullable Likeness likeness,
+      Object listing,
+      Object evidence) {
     Subject(Picked picked, Lead lead, Object listing, Object evidence) {
       this(picked, lead.id(), lead, null, listing, evidence);
     }
@@ -105,8 +111,12 @@ record CaseRoutes(
           Api.ANALYSIS,
           Action.DOWNLOAD_MEMBERS,
           request -> {
-            byte[] json = Json.write(subject.apply(request).asCase(new Note("", "", Instant.EPOCH)));
-            var rows = table.rows(voter.node().config().site(), Json.read(json, PinnedCase.class), false).toList();
+            byte[] json =
+                Json.write(subject.apply(request).asCase(new Note("", "", Instant.EPOCH)));
+            var rows =
+                table
+                    .rows(voter.node().config().site(), Json.read(json, PinnedCase.class), false)
+                    .toList();
             MemberRoutes.csv(request, table.header(), csv -> rows.forEach(csv::writeRecord));
           });
     }

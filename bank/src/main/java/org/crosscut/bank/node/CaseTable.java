@@ -9,7 +9,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The files of pinned cases. All leads share them; only a flow has nodes, a ring has no dates, and a flow has its own totals.
+ * The files of pinned cases. All leads share them; only a flow has nodes, a ring has no dates, and
+ * a flow has its own totals.
  */
 enum CaseTable {
   CASES("cases.csv", "id,clustering,rank,shape,accounts,banks,score,reason,note,by,at"),

@@ -81,7 +81,10 @@ record GroupEvidenceRoutes(
     api.get(
         one + "/evidence", Api.ANALYSIS, Action.READ_MEMBERS, r -> Api.json(r, evidence(asked(r))));
     api.get(
-        ServedClusterings.PATH + "/group-members", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::all);
+        ServedClusterings.PATH + "/group-members",
+        Api.ANALYSIS,
+        Action.DOWNLOAD_MEMBERS,
+        this::all);
     cases.addPin(api, one, this::subject);
     cases.addFiles(api, one, this::subject);
     decisions.addKind(
@@ -106,7 +109,10 @@ record GroupEvidenceRoutes(
             ? named.list().get(named.index()).accounts()
             : Math.max(members.size(), members.getFirst().accounts());
     return new Asked(
-        named, members, accounts, groups.see(named.picked(), named.number(), accounts, members.size()));
+        named,
+        members,
+        accounts,
+        groups.see(named.picked(), named.number(), accounts, members.size()));
   }
 
   private void one(Context request) {
@@ -139,7 +145,9 @@ record GroupEvidenceRoutes(
     Picked picked = asked.named.picked();
     int bank = voter.node().config().siteNumber();
     return new Evidence(
-        picked.id(), picked.stale(), GroupPayments.read(ledger, served.members(), bank, asked.ids()));
+        picked.id(),
+        picked.stale(),
+        GroupPayments.read(ledger, served.members(), bank, asked.ids()));
   }
 
   private CaseRoutes.Subject subject(Context request) {

@@ -51,7 +51,7 @@ final class Notebook {
       @Nullable Deed deed,
       @Nullable Long clustering,
       @Nullable Boolean carried,
- @Nullable Likeness likeness) {}
+      @Nullable Likeness likeness) {}
 
   /** Its text is {@link OffHeap}, since all together may take over 50 MB. */
   static final class Line {
@@ -93,7 +93,7 @@ final class Notebook {
           stands ? null : deed,
           clustering,
           isCarried ? true : null,
- likeness);
+          likeness);
     }
 
     Note note() {
@@ -102,7 +102,9 @@ final class Notebook {
 
     State state() {
       return new State(
-          new Step(deed, subject.name(), revision, clustering, note(), likeness), stands, isCarried);
+          new Step(deed, subject.name(), revision, clustering, note(), likeness),
+          stands,
+          isCarried);
     }
   }
 

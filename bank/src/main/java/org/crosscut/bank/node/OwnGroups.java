@@ -63,7 +63,9 @@ final class OwnGroups {
     }
   }
 
-  /** One group as a lead. Its decisions may be kept under the id that it had on an earlier night. */
+  /**
+   * One group as a lead. Its decisions may be kept under the id that it had on an earlier night.
+   */
   record Seen(Lead lead, @Nullable String attention) {}
 
   private final LabelTables tables;

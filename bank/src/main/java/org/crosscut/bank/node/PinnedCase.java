@@ -7,8 +7,8 @@ import org.crosscut.site.http.Dismissals.Note;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A lead as this bank saw it in one clustering. It holds the replies that the
- * clustering gave, and so needs nothing else to be shown.
+ * A lead as this bank saw it in one clustering. It holds the replies that the clustering gave, and
+ * so needs nothing else to be shown.
  *
  * @param id the lead's
  * @param requestedAt the clustering's, as are the {@code banks}

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param likeness of a group, whose id does not last
  */
 record Step(
-    Deed deed, String name, @Nullable Integer revision, @Nullable Long clustering, Note note, @Nullable Likeness likeness) {
+    Deed deed,
+    String name,
+    @Nullable Integer revision,
+    @Nullable Long clustering,
+    Note note,
+    @Nullable Likeness likeness) {
 
   Step(Deed deed, String name, @Nullable Integer revision, @Nullable Long clustering, Note note) {
     this(deed, name, revision, clustering, note, null);

@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -161,6 +163,20 @@ class DeskTest {
           List.of(1, 2, 1, 0, 1),
           Stream.of("R1-1", "R1-2", "F1", "F2", "F3").map(id -> listOf(each, id).size()).toList());
     }
+  }
+
+  @Test
+  void aGroupIsKnownAgainFromACheckpointUntilItHasChangedMuch(@TempDir Path saved) throws IOException {
+    Likeness three = Likeness.of(6, List.of("a", "b", "c"));
+    decide(onLead(Deed.DISMISS, "G1-1", "a family").about(three), new byte[0]);
+    decide(onLead(Deed.RESTORE, "G1-1", "").about(Likeness.of(9, List.of("z"))), new byte[0]);
+    desk.checkpoint(saved);
+    Desk read = new Desk(new Pins());
+    read.restore(saved);
+    Likeness known = Objects.requireNonNull(read.likenesses().get("G1-1"));
+    assertArrayEquals(three.marks(), known.marks());
+    assertTrue(known.fits(3, 8, 5) && known.fits(2, 5, 2));
+    assertFalse(known.fits(3, 9, 6) || known.fits(2, 6, 3) || known.fits(3, 10, 3));
   }
 
   private void decide(Step step, byte[] pinsEntry) {

@@ -21,39 +21,34 @@ final class AwaitedGroups {
 
   private AwaitedGroups() {}
 
-  /** Whether all these sites have them. If they should have, the reporter is told why not. */
+  /** Whether all these sites have them. If one should have, the reporter is told why not. */
   static boolean areReady(List<SiteClient> sites, long id, Reporter reporter) {
-    for (SiteClient site : sites) {
-      if (stateAt(site, id).isMissingNode()) return false;
-      Optional<String> why = await(site, id, reporter);
-      if (why.isPresent()) {
-        reporter.note(
-            "groups.csv and group_members.csv are left out, since %s has no groups: %s."
-                .formatted(site.site(), why.get()));
-        return false;
-      }
-    }
-    return true;
+    return sites.stream().allMatch(site -> await(site, id, reporter));
   }
 
-  /** Empty once they are ready, and else the reason. */
-  private static Optional<String> await(SiteClient site, long id, Reporter reporter) {
+  private static boolean await(SiteClient site, long id, Reporter reporter) {
     long began = System.nanoTime();
     long hubSeen = began;
-    while (true) {
-      JsonNode groups = stateAt(site, id);
-      String state = groups.path("state").asString("");
-      if (state.equals("ready")) return Optional.empty();
-      if (!state.equals("pending")) return Optional.of(groups.path("reason").asString(state));
+    JsonNode groups = stateAt(site, id);
+    for (; groups.path("state").asString("").equals("pending"); groups = stateAt(site, id)) {
       long now = System.nanoTime();
       if (reachesHub(site)) hubSeen = now;
       if (now - hubSeen > HUB_PATIENCE.toNanos()) {
-        return Optional.of("it cannot reach the hub. Export again once it can");
+        return leaveOut(site, "it cannot reach the hub. Export again once it can", reporter);
       }
-      if (now - began > PATIENCE.toNanos()) return Optional.of(Grouped.TOO_LATE);
+      if (now - began > PATIENCE.toNanos()) return leaveOut(site, Grouped.TOO_LATE, reporter);
       reporter.progress("Waiting for the groups at " + site.site());
       Tasks.sleep(POLL);
     }
+    if (groups.has("reason")) return leaveOut(site, groups.path("reason").asString(), reporter);
+    return !groups.isMissingNode();
+  }
+
+  private static boolean leaveOut(SiteClient site, String why, Reporter reporter) {
+    reporter.note(
+        "groups.csv and group_members.csv are left out, since %s has no groups: %s."
+            .formatted(site.site(), why));
+    return false;
   }
 
   private static JsonNode stateAt(SiteClient site, long id) {

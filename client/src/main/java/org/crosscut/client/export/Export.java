@@ -68,7 +68,8 @@ public final class Export {
           .toList();
 
   private static final List<String> TABLES =
-      Stream.concat(ACCOUNT_TABLES.stream(), Stream.of(CLUSTERS, CANDIDATES, FLOWS, GROUPS)).toList();
+      Stream.concat(ACCOUNT_TABLES.stream(), Stream.of(CLUSTERS, CANDIDATES, FLOWS, GROUPS))
+          .toList();
 
   /** Files beyond those that every export has. */
   public enum Extra {

@@ -1,6 +1,5 @@
 package org.crosscut.client.export;
 
-import java.util.function.Consumer;
 import static java.util.stream.Collectors.joining;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.Request;
@@ -81,8 +81,7 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
 
   /** Writes them page by page, since there may be hundreds of thousands. */
   static void writeGroups(SiteClient site, long id, Path file) throws IOException {
-    List<String> columns =
-        List.of("rank,id,cluster,accounts,banks,kept,score".split(","));
+    List<String> columns = List.of("rank,id,cluster,accounts,banks,kept,score".split(","));
     try (CsvWriter csv = CsvFiles.writer(file)) {
       csv.writeRecord(columns);
       forEachRow(site, id, "groups", "&sort=rank", row -> csv.writeRecord(cells(columns, row)));

@@ -1,6 +1,5 @@
 package org.crosscut.hub.node;
 
-import org.crosscut.site.http.GroupRoutes;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -21,6 +20,7 @@ import org.crosscut.site.engine.Engine;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
 import org.crosscut.site.http.Dismissals;
+import org.crosscut.site.http.GroupRoutes;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Node;

@@ -1,6 +1,5 @@
 package org.crosscut.site.http;
 
-import java.util.stream.Stream;
 import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.protocol.outcome.Trail;
 import org.jspecify.annotations.Nullable;

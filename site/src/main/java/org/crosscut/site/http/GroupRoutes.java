@@ -42,7 +42,11 @@ public final class GroupRoutes {
       @JsonUnwrapped @Nullable Marks marks) {
 
     public static Row listed(
-        long clustering, int rank, ListedGroup group, @Nullable Integer own, @Nullable Marks marks) {
+        long clustering,
+        int rank,
+        ListedGroup group,
+        @Nullable Integer own,
+        @Nullable Marks marks) {
       return new Row(
           rank,
           ListedGroup.id(clustering, group.number()),
@@ -134,7 +138,8 @@ public final class GroupRoutes {
   private static ApiError whyNot(Picked picked) {
     Grouped groups = picked.clustering().files().groups();
     String none = "clustering " + picked.id() + " has no groups at this site";
-    if (groups == null) return new ApiError(404, none + ": they need level 4, and no standby has any");
+    if (groups == null)
+      return new ApiError(404, none + ": they need level 4, and no standby has any");
     return groups.state() == Grouped.State.PENDING
         ? new ApiError(503, none + " yet; they come within minutes of a round, so ask again")
         : new ApiError(404, none + ": " + groups.reason());

@@ -4,6 +4,7 @@ import { findInClustering } from './api.js';
 import { candidateLink, clusterLink, flowLinks } from './columns.js';
 import { markWatched, watchControl } from './decisions.js';
 import { el, fill } from './dom.js';
+import { groupOf } from './groups.js';
 import { noteList } from './notes.js';
 import { accountId, card, empty, heading, note, oneFieldForm } from './parts.js';
 import { fitTables, table } from './table.js';
@@ -30,7 +31,7 @@ export function accountsPage(view) {
   };
   const input = { type: 'text', spellcheck: 'false', class: 'account', 'data-first': true };
   return [
-    heading('Find an account', `Its flows, ring candidate and cluster in clustering ${view.manifest.id}.`),
+    heading('Find an account', `Its flows, ring candidate, group and cluster in clustering ${view.manifest.id}.`),
     el(
       'div',
       { class: 'card' },
@@ -70,6 +71,7 @@ function resultsOf(view) {
       { title: 'Cluster', cell: cluster },
       { title: 'Ring candidate', cell: candidate },
       { title: 'Flows', cell: flows },
+      { title: 'Group', cell: ({ manifest, label }) => label && groupOf(label, manifest) },
       ...(lookUps.some(({ label }) => label?.notes) ? [notes] : []),
       { title: 'Watchlist', cell: ({ account, label }) => watchControl(view, account, label?.etag) },
     ],

@@ -24,6 +24,12 @@ export function pathOfId(text) {
   return `${isRingId(text) ? 'candidates' : 'flows'}/${text.toUpperCase()}`;
 }
 
+/** A group's id holds only in the clustering that it names. Null if the text is no such id. */
+export function groupHref(text, query = {}) {
+  const [, clustering] = /^G(\d+)-\d+$/i.exec(text) ?? [];
+  return clustering ? href(`groups/${text.toUpperCase()}`, { in: clustering, ...query }) : null;
+}
+
 export function href(path, query = {}) {
   return `#/${path}${queryOf(query)}`;
 }

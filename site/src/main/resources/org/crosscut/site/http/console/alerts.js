@@ -5,6 +5,7 @@ import { get, getExactly, queryOf } from './api.js';
 import { behindCaution } from './decisions.js';
 import { el, fill } from './dom.js';
 import { count, day, exact, moment, plural } from './format.js';
+import { groupButton } from './groups.js';
 import { accountId, actionButton, card, empty, heading, link, note } from './parts.js';
 import { PAGE_ROWS, fitTables, table } from './table.js';
 
@@ -56,11 +57,12 @@ const COLUMNS = [
   { title: 'Trace', cell: (alert) => traceLink(alert.trace) },
 ];
 
-function feedOf({ alerts }, before) {
+function feedOf(view, { alerts }, before) {
+  const group = view.manifest?.groups ? [{ title: 'Group', cell: (alert) => groupButton(alert.account) }] : [];
   const shown = alerts.slice(-PAGE_ROWS);
   const hasOlder = alerts.length > shown.length;
   return [
-    shown.length === 0 ? empty('No trace has reached an account here.') : table(COLUMNS, [...shown].reverse()),
+    shown.length === 0 ? empty('No trace has reached an account here.') : table([...COLUMNS, ...group], [...shown].reverse()),
     (hasOlder || before !== undefined) &&
       el(
         'nav',
@@ -77,15 +79,15 @@ export async function alertsPage(view) {
   const query = { before: before ?? Number.MAX_SAFE_INTEGER, limit: PAGE_ROWS + 1, paid_out: true };
   const read = () => getExactly(`alerts${queryOf(query)}`);
   let page = await read();
-  const feed = el('div', {}, feedOf(page, before));
+  const feed = el('div', {}, feedOf(view, page, before));
   const update = async () => {
     page = await read();
-    fill(feed, feedOf(page, before));
+    fill(feed, feedOf(view, page, before));
     fitTables();
   };
   view.lookForNews = async () => {
     // A new row would move the link that is about to be clicked.
-    if (before !== undefined || feed.querySelector('a:hover, a:focus')) return;
+    if (before !== undefined || feed.querySelector(':is(a, button):is(:hover, :focus)')) return;
     if ((await lastAlert()) !== page.last) await update();
   };
   return [

@@ -1,6 +1,6 @@
 /** @fileoverview A bank's pinned cases, and the page of one, which needs no clustering. */
 
-import { href, isRingId, pathOfId } from './address.js';
+import { groupHref, href, isRingId, pathOfId } from './address.js';
 import { get, getExactly, post } from './api.js';
 import { bankMix } from './bars.js';
 import { groupFigures } from './columns.js';
@@ -9,11 +9,17 @@ import { el } from './dom.js';
 import { ringEvidence } from './evidence.js';
 import { flowBody } from './flows.js';
 import { count, moment } from './format.js';
+import { groupBody } from './groups.js';
 import { noteList, signed } from './notes.js';
 import { card, columns, downloadButton, empty, figures, heading, link } from './parts.js';
 import { shapeName } from './picture.js';
 import { askingButton } from './question.js';
 import { PAGE_ROWS, pagedTable } from './table.js';
+
+function shapeOf({ id, listing }) {
+  if (groupHref(id)) return 'group';
+  return listing.shape ? shapeName(listing.shape) : 'ring candidate';
+}
 
 export async function casesPage(view) {
   const query = { offset: view.address.query.offset ?? 0, limit: PAGE_ROWS };
@@ -21,15 +27,15 @@ export async function casesPage(view) {
   const { cases, total, limit } = page;
   const shown = [
     { title: 'Case', cell: ({ name }) => link(href(`cases/${name}`), name) },
-    { title: 'Shape', cell: ({ listing }) => (listing.shape ? shapeName(listing.shape) : 'ring candidate') },
+    { title: 'Shape', cell: shapeOf },
     { title: 'Accounts', numeric: true, cell: ({ listing }) => count(listing.accounts) },
-    { title: 'Banks', numeric: true, cell: ({ listing }) => count(listing.banks) },
+    { title: 'Banks', numeric: true, cell: ({ listing }) => listing.banks && count(listing.banks) },
     { title: 'Note', cell: ({ pinned }) => signed(pinned) },
   ];
   return [
     heading(
       'Cases',
-      `Flows and ring candidates that were pinned at ${view.site}, which keeps up to ${count(limit)}. `,
+      `Leads that were pinned at ${view.site}, which keeps up to ${count(limit)}. `,
       'Each has its evidence until it is unpinned.',
     ),
     behindCaution(page),
@@ -37,7 +43,7 @@ export async function casesPage(view) {
       'div',
       { class: 'card' },
       total === 0
-        ? empty('Nothing is pinned. Open a flow or a ring candidate, and press “Pin as a case”.')
+        ? empty('Nothing is pinned. Open a flow, a ring candidate or a group, and press “Pin as a case”.')
         : pagedTable(view, shown, cases, total, query),
     ),
   ];
@@ -47,7 +53,8 @@ export async function casePage(view) {
   const path = `cases/${encodeURIComponent(view.address.item.replace('%40', '@'))}`;
   const whole = await getExactly(path);
   const { name, id, clustering, requested_at, banks, notes, listing, evidence, watched = [], etag } = whole;
-  for (const { account } of evidence.nodes ?? []) markWatched(account, watched.includes(account));
+  const asGroup = groupHref(id);
+  for (const { account } of evidence.nodes ?? (asGroup ? evidence.totals : [])) markWatched(account, watched.includes(account));
   const then = { ...view, manifest: { id: clustering, cuts: Object.fromEntries(banks.map((bank) => [bank, {}])) } };
   const download = (what, file, query = {}) =>
     downloadButton(`Download ${what}`, file, { case: name, ...query }, `${name}-${view.site}-${what}.csv`);
@@ -65,8 +72,8 @@ export async function casePage(view) {
   return [
     heading(
       `Case ${name}`,
-      `As it stood at rank ${count(listing.rank)} in clustering ${clustering}, of ${moment(requested_at)}. `,
-      link(href(pathOfId(id)), `Open ${id} in the newest clustering`),
+      `As it stood ${listing.rank ? `at rank ${count(listing.rank)} ` : ''}in clustering ${clustering}, of ${moment(requested_at)}. `,
+      asGroup ? 'For its group today, look one of its accounts up.' : link(href(pathOfId(id)), `Open ${id} in the newest clustering`),
     ),
     behindCaution(whole),
     decisionsCard(stateLine(el('strong', {}, 'It is pinned.')), [download('summary', 'cases.csv'), unpin], noteList(notes, { id })),
@@ -76,6 +83,6 @@ export async function casePage(view) {
           columns(card('Why it was listed', null, el('p', {}, listing.reason)), bankMix(then, listing)),
           ringEvidence(then, listing, evidence, save),
         ]
-      : flowBody(then, listing, evidence, save),
+      : (asGroup ? groupBody : flowBody)(then, listing, evidence, save),
   ];
 }

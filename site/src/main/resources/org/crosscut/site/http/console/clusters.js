@@ -7,6 +7,7 @@ import { candidateColumns, clusterColumns, clusterName, groupFigures } from './c
 import { dismissedColumn } from './decisions.js';
 import { el } from './dom.js';
 import { capitalized, count } from './format.js';
+import { groupsInside } from './groups.js';
 import {
   card,
   columns,
@@ -87,6 +88,7 @@ export async function clusterPage(view) {
     figures(...groupFigures(cluster)),
     columns(bankMix(view, cluster), lineage(cluster, clusterings)),
     ownAccounts(view, cluster),
+    await groupsInside(view, cluster.cluster),
     candidatesInside(view, cluster, inside),
   ];
 }

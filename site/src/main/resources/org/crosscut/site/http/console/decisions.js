@@ -122,11 +122,14 @@ function announceNews(view, path, { etag, notes: shown = [], behind }, line) {
   };
 }
 
-/** The card on the page of a lead at a bank. `kind` names its list. Each button keeps its place. */
-export function decisions(view, kind, lead) {
-  const { id, rank, clustering, dismissed, notes = [], etag } = lead;
+/**
+ * The card on the page of a lead at a bank. `kind` names its list. Each button keeps its place.
+ * `item` names the lead in a path, `poll` is the query that asks for news, and `until` ends a dismissal.
+ */
+export function decisions(view, kind, lead, { item = lead.rank, poll = {}, until = 'its members change' } = {}) {
+  const { id, clustering, dismissed, notes = [], etag } = lead;
   if (!view.atBank || id === undefined) return null;
-  const path = `${view.base}/${kind}/${rank}`;
+  const path = `${view.base}/${kind}/${item}`;
   const isPinned = notes.some((one) => one.stands && one.action === 'pin' && caseName(one) === `${id}@${clustering}`);
   const button = (label, call, question) =>
     askingButton({
@@ -141,7 +144,7 @@ export function decisions(view, kind, lead) {
   const again = (state) =>
     view.keepsNotes ? { text: `It is ${state} already. Your note is added.` } : { off: `It is ${state} already` };
   const line = stateLine(stateOf(view, lead));
-  announceNews(view, path, lead, line);
+  announceNews(view, path + queryOf(poll), lead, line);
   return decisionsCard(
     line,
     [
@@ -152,7 +155,7 @@ export function decisions(view, kind, lead) {
         ...(isPinned && again('pinned')),
       }),
       button('Dismiss', 'dismiss', {
-        text: `It stays off the list at ${view.site} until its members change. Other banks still see it.`,
+        text: `It stays off the list at ${view.site} until ${until}. Other banks still see it.`,
         replaces: !view.keepsNotes && 'dismiss',
         ...(dismissed && again('dismissed')),
       }),

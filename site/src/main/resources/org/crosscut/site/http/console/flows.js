@@ -1,13 +1,13 @@
 /** @fileoverview The ranked flows, and the page of one. */
 
-import { href, hrefIn, hrefWith, pathOfId } from './address.js';
+import { href, hrefIn, pathOfId } from './address.js';
 import { find, findInClustering, get, getExactly } from './api.js';
 import { bankLegend, bankMix, bankName } from './bars.js';
 import { flowColumns } from './columns.js';
 import { decisions, dismissedColumn, markWatched, pastDecisions, watchControl } from './decisions.js';
 import { el } from './dom.js';
 import { capitalized, count, day, exact, moment, plural, sumOf } from './format.js';
-import { bankFilter, changeFilter, dismissedFilter, idForm, movesSince, neighbours } from './leads.js';
+import { bankFilter, changeFilter, dismissedFilter, idForm, movesSince, neighbours, shapeFilter } from './leads.js';
 import {
   accountId,
   card,
@@ -59,7 +59,7 @@ export async function flowsPage(view) {
       el(
         'div',
         { class: 'card' },
-        el('div', { class: 'filters' }, filter(view, 'list', LISTS), shapeFilter(view)),
+        el('div', { class: 'filters' }, filter(view, 'list', LISTS), shapeFilter(view, SHAPES)),
         page.total === 0
           ? empty('This clustering has no such flow.')
           : [bankLegend(view), pagedTable(view, shown, rows, page.total, query)],
@@ -80,18 +80,6 @@ function absentBanks(view, searched) {
         : `No flow goes through ${absent.join(', ')}, which did not search. `,
       'A bank searches if its rows have booking dates, and its policy has flows on.',
     )
-  );
-}
-
-function shapeFilter(view) {
-  const change = ({ target }) => (location.hash = hrefWith(view, { shape: target.value || null }));
-  const option = (shape) =>
-    el('option', { value: shape, selected: shape === view.address.query.shape }, capitalized(shape));
-  return el(
-    'select',
-    { 'aria-label': 'Shape', 'data-focus': 'shape', on: { change } },
-    el('option', { value: '' }, 'Any shape'),
-    SHAPES.map(option),
   );
 }
 

@@ -1,9 +1,9 @@
 /**
- * @fileoverview What the pages of flows and of ring candidates share. Either is a lead, and its
- * `kind` is the name of its list: flows or candidates.
+ * @fileoverview What the pages of flows, ring candidates and groups share. Each is a lead, and its
+ * `kind` is the name of its list: flows, candidates or groups.
  */
 
-import { hrefIn, pathOfId } from './address.js';
+import { groupHref, hrefIn, hrefWith, pathOfId } from './address.js';
 import { get } from './api.js';
 import { el } from './dom.js';
 import { capitalized, count, plural } from './format.js';
@@ -27,6 +27,18 @@ export function dismissedFilter(view) {
   return view.atBank && filter(view, 'dismissed', [['Not dismissed'], ['Dismissed', 'only']], () => 'Both');
 }
 
+export function shapeFilter(view, shapes) {
+  const change = ({ target }) => (location.hash = hrefWith(view, { shape: target.value || null }));
+  const option = (shape) =>
+    el('option', { value: shape, selected: shape === view.address.query.shape }, capitalized(shape));
+  return el(
+    'select',
+    { 'aria-label': 'Shape', 'data-focus': 'shape', on: { change } },
+    el('option', { value: '' }, 'Any shape'),
+    shapes.map(option),
+  );
+}
+
 /** Ends a sentence on its earlier rank. */
 export function movesSince({ joined, left, uncertain }) {
   if (joined + left === 0 && !uncertain) return ' and the same members.';
@@ -36,7 +48,7 @@ export function movesSince({ joined, left, uncertain }) {
     : `${moves}, at all banks.`;
 }
 
-/** Opens a ring or a flow, whichever the id is of. */
+/** Opens a lead of whichever kind the id is. */
 export function idForm(view, noun, example) {
   return oneFieldForm({
     label: `${capitalized(noun)} id`,
@@ -44,8 +56,9 @@ export function idForm(view, noun, example) {
     button: 'Open',
     submit: (text) => {
       const path = pathOfId(text.trim());
-      if (path === null) throw new Error(`a ${noun}’s id looks like ${example}`);
-      location.hash = hrefIn(view, path);
+      const target = path === null ? groupHref(text.trim()) : hrefIn(view, path);
+      if (target === null) throw new Error(`a ${noun}’s id looks like ${example}`);
+      location.hash = target;
     },
   });
 }

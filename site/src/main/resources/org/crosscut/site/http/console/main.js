@@ -4,9 +4,9 @@
  *
  *   pages                                      which page an address shows
  *   overview, flows, candidates, evidence,
- *   unlisted, clusters, accounts, watchlist,
+ *   unlisted, groups, clusters, accounts, watchlist,
  *   cases, alerts, traces, rounds, clusterings the pages
- *   leads, decisions, notes, question          what flows and candidates share
+ *   leads, decisions, notes, question          what all leads share
  *   freshness                                  how new the transfers are
  *   picture, layers                            the drawing of a flow
  *   frame, notices                             what surrounds them

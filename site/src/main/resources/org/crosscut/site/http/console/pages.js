@@ -15,6 +15,7 @@ import { clusterPage, clustersPage } from './clusters.js';
 import { el } from './dom.js';
 import { flowPage, flowsPage } from './flows.js';
 import { sentence } from './format.js';
+import { groupPage, groupsPage } from './groups.js';
 import { overviewPage } from './overview.js';
 import { heading, link, oneFieldForm } from './parts.js';
 import { roundsPage } from './rounds.js';
@@ -31,6 +32,7 @@ const SECTIONS = [
   { page: '', label: 'Overview', list: overviewPage },
   { page: 'flows', label: 'Flows', list: flowsPage, one: flowPage },
   { page: 'candidates', label: 'Ring candidates', list: candidatesPage, one: candidatePage },
+  { page: 'groups', label: 'Groups', list: groupsPage, one: groupPage },
   { page: 'unlisted', list: unlistedPage },
   { page: 'clusters', label: 'Clusters', list: clustersPage, one: clusterPage },
   { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },

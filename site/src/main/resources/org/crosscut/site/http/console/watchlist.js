@@ -5,6 +5,7 @@ import { get, post, queryOf } from './api.js';
 import { flowLinks } from './columns.js';
 import { forgetWatched, markWatched, undoing } from './decisions.js';
 import { count } from './format.js';
+import { groupButton } from './groups.js';
 import { noteList } from './notes.js';
 import { accountId, card, empty, heading, link, note } from './parts.js';
 import { askingButton } from './question.js';
@@ -34,6 +35,7 @@ export async function watchlistPage(view) {
   const shown = [
     { title: 'Account', cell: (row) => accountId(row.account) },
     { title: 'Flows', cell: flows },
+    ...(view.manifest?.groups ? [{ title: 'Group', cell: (row) => groupButton(row.account) }] : []),
     { title: 'Notes', cell: (row) => noteList(row.notes) },
     { title: 'Watchlist', cell: remove },
   ];
