@@ -71,3 +71,28 @@ The pages that show a lead show its case unchanged, and voters, checkpoints and 
 For the same reason a case is named by its id and its clustering. A later pin would otherwise replace payments that have since left the search's three weeks.
 
 A check of histories found a new voter answering 404 for a case that its peers had. I had only marked its reply as behind. It now passes the read on, as for clusterings.
+
+## Groups as leads
+
+Flows and rings have ids that last, which the desk files notes under. A group's id lasts one night, since nothing that links nights may cross a link. So the bank must know a dismissed group again by itself.
+
+| Option | Verdict |
+|---|---|
+| Give all groups lasting ids at the bank | A second table of every account, and a join each night, for the few thousand that anybody decides on. Not built. |
+| Keyed hashes of the members | To match them, every listed member's name must be read, which is nearly every bucket of the label table. Not built. |
+| The label table's own hash of up to 16 members (kept) | The hash names its bucket, so a night's matching reads only those. It is not keyed, and so protects the ids no better than the watchlist beside it does. |
+
+A dismissal or a pin carries those marks in its `Step`. Tonight's group that has most of them shows the old notes. It *is* that lead if over half of the union is shared, and the size at all banks is within a factor of 1.5.
+The size is needed because a bank often has one member, who would otherwise hide any group that it later joins. A group that swaps all its members at other banks, and keeps its size, still passes for the same.
+It is compared with the members at the decision, never with last night's, so it cannot drift away by small steps.
+
+Watched and alerted accounts are found by the same marks, and each is looked up once a clustering. The list's counts of own members take one scan that reads no names. One group's members take another.
+The page's poll for colleagues' decisions would have left a line in the audit log every three seconds, so it asks for no members.
+
+Pending groups give 503, and not an empty list that a program would take for none.
+
+## Details that the manual leaves out
+
+- **A ring's row.** `found_as` is `hidden`, unless it is nearly the same as a cluster. `change` is `uncertain` if a bank no longer knew the earlier members.
+- **Its members.** `status` is `member`, `joined`, `left`, or `left_behind` by a ring that has just merged into this one. `received_abroad` sums the bank's mirrors, and is empty unless they match the paying bank's records in number and sum.
+- **Its payments** have each pair's net `amount`, and its `transfers` without refunds. An empty account stands for a whole bank.

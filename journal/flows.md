@@ -161,3 +161,6 @@ The bytes are the same. These changes were not timed apart, and only [whole roun
 - **Watches.** Like payments that add up to over three times the amount count as its split, and come last, only if the account has other such amounts that explain the rest. Otherwise, or with over 16 on one day, they are a payday, and not shown.
 - **A watched flow's limits.** A like amount is within three times, whole or split evenly. The flow has at most 24 further payments for each of the account's, 16 at one account, and 256 accounts in all. Another bank tells of one for every 50 of its accounts, for each asking bank, and questions that a bank passes on get what its own leave.
 - **The steps of the search.** Each bank looks back from its newest booking day, ignoring stray dates. It scores its own end of each new pair, by how rare such a payment is among accounts with a similar past. The two banks of a payment swap their scores for the best ones. A payment gains from others that meet it at an account, especially if they are close in time and amount. The hub gets the best pairs, joins them into flows, and ranks those.
+- **Sudden** means that a pair paid, within three days, over four times as much as in any three days before. Rarity is judged among accounts of the same kind.
+- **Following a watch.** A payment is continued by one within days and in a like amount, up to two payments further on. A bank follows one for every 200 of its accounts, each watched account's largest first. At level 4, `omitted` has the account's sums with non-members. Before the first load, any account can be watched unconfirmed.
+- **Watched flows** are ordered by their account's largest payment, so in an export two banks' may share a rank. One of two accounts has the shape `pair`.

@@ -38,3 +38,4 @@ The watchlist's buttons had shared one key for the focus, so after a removal it 
 ## Details that the manual leaves out
 
 - **One's own notes.** Under an outdated `If-Match`, `pin`, `unpin` and `restore` pass their own token's notes on another matter, unless they send `Prefer: handling=strict`, as the console does. A `pin` over somebody's pin with another note gets 409 under an outdated tag too. `If-Match: *` always holds.
+- **Limits.** Beside standing dismissals and watches, a bank keeps 20,000 notes and 16 MiB. Those on a dismissed, pinned or watched subject lapse last. At level 3, a decision still replaces the note that it overrules.

@@ -94,7 +94,9 @@ class ConsoleGroupsTest {
     assertEquals(List.of(name(1), name(3)), members(consortium.at("south"), mules));
     assertEquals(
         List.of("read_members " + groupOf(0)),
-        north.audited("main", () -> List.of(mules, mules + "?brief=true").forEach(north::json)).stream()
+        north
+            .audited("main", () -> List.of(mules, mules + "?brief=true").forEach(north::json))
+            .stream()
             .map(line -> fields(line, "action", "subject"))
             .filter(line -> !line.startsWith("look_up"))
             .toList());
@@ -118,7 +120,8 @@ class ConsoleGroupsTest {
     List<String> ranked = ids(north, "");
     String watched = ranked.getLast();
     String account = members(north, GROUPS + "/" + watched).getFirst();
-    north.expect(200, Request.postJson("/v1/watchlist/add?account=" + account, Map.of("note", "x")));
+    north.expect(
+        200, Request.postJson("/v1/watchlist/add?account=" + account, Map.of("note", "x")));
     Request report = Request.postJson("/v1/traces", Map.of("transaction_id", "3-2", "reason", "x"));
     consortium.at("south").expect(202, report);
     Consortium.await("north is alerted", () -> !north.json("/v1/alerts").path("alerts").isEmpty());
@@ -165,6 +168,9 @@ class ConsoleGroupsTest {
       decide(browser, "Dismiss");
       assertThat(browser.card("Decisions")).containsText("Dismissed: " + NOTE);
       browser.photograph("group");
+      assertEquals(List.of(id), ids(north, "?dismissed=only"));
+      decide(browser, "Restore");
+      assertThat(browser.card("Decisions")).containsText("Restored: " + NOTE);
 
       String unlisted = groupOf(HOMEBODY);
       lookUp(browser, name(HOMEBODY), unlisted);
@@ -177,15 +183,18 @@ class ConsoleGroupsTest {
       assertThat(browser.page().locator("tbody tr")).hasCount(2);
       north.expect(200, "/v1/cases/" + unlisted + "@1");
     }
-    assertEquals(List.of(id), ids(north, "?dismissed=only"));
-    assertTrue(ids(consortium.at("south"), "").contains(id));
   }
 
   @Test
   @Order(4)
   void theExportHasWhatIsServed(@TempDir Path out) throws IOException {
+    for (int account : List.of(0, HOMEBODY)) {
+      String path = GROUPS + "/" + groupOf(account);
+      north.expect(200, north.afterReading(path, path + "/pin", Map.of("note", "for the export")));
+    }
     var extras = Set.of(Export.Extra.PARQUET, Export.Extra.SPREADSHEET);
-    Export.write(consortium.cluster().client(), Link::observedBytes, 1, out, extras, Reporter.SILENT);
+    Export.write(
+        consortium.cluster().client(), Link::observedBytes, 1, out, extras, Reporter.SILENT);
     String header = "rank,id,cluster,accounts,banks,kept,score";
     List<String> groups = new ArrayList<>(List.of(header));
     Set<String> members = new HashSet<>(Set.of("bank,account,group"));
@@ -207,6 +216,11 @@ class ConsoleGroupsTest {
   @Test
   @Order(5)
   void aDismissalLastsThroughRoundsAndRestartsUntilTheGroupHasChangedMuch() {
+    String first = GROUPS + "/" + groupOf(0);
+    north.expect(200, north.afterReading(first, first + "/dismiss", Map.of("note", "a family")));
+    assertFalse(ids(north, "").contains(groupOf(0)));
+    assertTrue(ids(consortium.at("south"), "").contains(groupOf(0)));
+
     int newcomer = 2 * ACCOUNTS;
     night(List.of(row(newcomer, 0, "200"), row(newcomer, 1, "200"), row(newcomer, 4, "200")));
     consortium.cluster().stop("north-1");
@@ -226,9 +240,11 @@ class ConsoleGroupsTest {
     }
     night(rows);
     assertEquals(List.of(), ids(north, "?dismissed=only"));
-    JsonNode back = north.json(GROUPS + "/" + groupOf(0));
+    List<String> notes =
+        north.json(GROUPS + "/" + groupOf(0)).path("notes").findValuesAsString("note");
     assertEquals(
-        List.of("pin", "dismiss", "restore", "dismiss"), back.path("notes").findValuesAsString("action"));
+        List.of("for the export", "a family", "", "again"),
+        notes.subList(notes.size() - 4, notes.size()));
   }
 
   private static void lookUp(Chromium browser, String account, String group) {

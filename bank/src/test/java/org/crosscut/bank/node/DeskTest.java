@@ -1,8 +1,7 @@
 package org.crosscut.bank.node;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Envelope;
@@ -166,7 +166,8 @@ class DeskTest {
   }
 
   @Test
-  void aGroupIsKnownAgainFromACheckpointUntilItHasChangedMuch(@TempDir Path saved) throws IOException {
+  void aGroupIsKnownAgainFromACheckpointUntilItHasChangedMuch(@TempDir Path saved)
+      throws IOException {
     Likeness three = Likeness.of(6, List.of("a", "b", "c"));
     decide(onLead(Deed.DISMISS, "G1-1", "a family").about(three), new byte[0]);
     decide(onLead(Deed.RESTORE, "G1-1", "").about(Likeness.of(9, List.of("z"))), new byte[0]);

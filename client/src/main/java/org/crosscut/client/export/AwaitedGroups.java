@@ -2,7 +2,6 @@ package org.crosscut.client.export;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;

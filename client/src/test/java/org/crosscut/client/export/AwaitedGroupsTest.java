@@ -39,7 +39,8 @@ class AwaitedGroupsTest implements Reporter {
 
   @Test
   void aFailureIsToldWithItsReason() throws IOException {
-    assertFalse(areReady(PENDING, "{\"groups\": {\"state\": \"failed\", \"reason\": \"no disk\"}}"));
+    assertFalse(
+        areReady(PENDING, "{\"groups\": {\"state\": \"failed\", \"reason\": \"no disk\"}}"));
     assertTrue(notes.getFirst().endsWith("a has no groups: no disk."), notes::toString);
   }
 
