@@ -31,6 +31,7 @@
  * encloses such numbers, a {@code set} is a count and ascending gaps, and an {@code amount} is a
  * step of a {@link org.crosscut.protocol.wire.LogScale}. Short messages are plain {@code Bits(...)}
  * of a {@link org.crosscut.protocol.wire.BitWriter}. Long lists go in pieces, under numbered {@link
- * org.crosscut.protocol.wire.Topics}.
+ * org.crosscut.protocol.wire.Topics}, and between banks in {@link
+ * org.crosscut.protocol.wire.Bundles}.
  */
 package org.crosscut.protocol.wire;

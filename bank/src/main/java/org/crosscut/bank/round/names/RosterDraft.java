@@ -9,7 +9,7 @@ import org.crosscut.protocol.wire.RosterPage;
 
 /**
  * What the roster's pages need beside the seats, in under a byte for each paid account. So each
- * range codes only its own pages, while it waits for the peers, and a survivor can code the others.
+ * range codes only its own pages, and a survivor can code the others.
  */
 final class RosterDraft {
   private final int rows;

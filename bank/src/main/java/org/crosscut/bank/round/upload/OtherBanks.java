@@ -2,12 +2,11 @@ package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 
 /** The sparsifier's two exchanges with the other banks. */
-record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles) implements Peers {
+record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements Peers {
   @Override
   public int rows() {
     return post.map().slots();
@@ -51,8 +50,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post, Tiles tiles)
           for (int i = 0; i < classes.length; i++) classes[i] = byRow[rows[piece.from() + i]];
           return new GhostClasses(post.cut(), classes).encode(post.spec().level());
         });
-    // Even the slowest bank now waits for a trip, and the link to the hub is idle.
-    Uploading.sendRoster(post, tiles);
+
     byte[] byVertex = new byte[post.map().vertices()];
     post.receive(
         post.ghostPieces(),

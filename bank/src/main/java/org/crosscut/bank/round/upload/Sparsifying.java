@@ -3,6 +3,7 @@ package org.crosscut.bank.round.upload;
 import java.util.BitSet;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.round.build.Share;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.pairs.Pairs;
@@ -44,18 +45,31 @@ public final class Sparsifying {
   }
 
   /**
-   * The step that speaks with the peers, and sends the roster. Collective.
+   * The step that speaks with the peers, and sends the roster as soon as the rows are known.
+   * Collective.
    *
    * @param begun for the share's pairs
    */
   public static Rates rates(
       Share share, Forework begun, Greeting greeting, Post post, Progress progress) {
     RoundSpec spec = post.spec();
-    Peers peers =
-        new OtherBanks(spec.hub(), post.bank(), share.ghostBank(), post, share.pairs().tiles());
+    Peers peers = new OtherBanks(spec.hub(), post.bank(), share.ghostBank(), post);
     long seed = seed(greeting, spec, post.bank());
-    return Sparsifier.rates(
-        share.pairs(), begun, peers, aim(spec, accounts(share)), seed, progress);
+    Aside<Boolean> roster =
+        new Aside<>(
+            "roster",
+            () -> {
+              Uploading.sendRoster(post, share.pairs().tiles());
+              return true;
+            });
+    try {
+      Rates rates =
+          Sparsifier.rates(share.pairs(), begun, peers, aim(spec, accounts(share)), seed, progress);
+      var _ = roster.await();
+      return rates;
+    } finally {
+      roster.stop();
+    }
   }
 
   /** The step that sends the sample. Collective. */
