@@ -156,6 +156,41 @@ On 32 machines the search still took 52 s from the meeting to its end, for 45 CP
 A bank now names its links while it waits for the slowest. Halves, tags and supports are looked up in flat loops ahead of the coders, a filter spares nearly all inner links the map of fans, and the upload is made on all cores (85c7c141).
 The bytes are the same. These changes were not timed apart, and only [whole rounds](where-the-time-goes.md) show them.
 
+### Off the round's critical path
+
+Flows then ended at 116 s, for 134 CPU seconds a bank and 23 at the hub, and had to end by 70. Every change below leaves each message's bytes as they were, which a replay of taped rounds checked.
+
+Figures are warm CPU seconds on a crowded machine, good to a tenth. *Towns* is a bank of 6 million accounts and 79 million pairs. *Crossing* has 1.2 million accounts and 8.3 million ids, from `--free-choice 0.85`.
+
+| At a bank, each on top of the last | Towns | Crossing |
+|---|--:|--:|
+| Before | 17.7 to 20.6 | 6.0 to 7.3 |
+| Plain sums are not sorted, and habits are added shard by shard | 14.2, 16.0 | |
+| Additions that only make an account active are dropped by a bit; the rest are touched first | 14.1, 14.5 | 4.5 to 5.0 |
+| Parallel sorts after the meeting, and names decoded 256 at a time | 13.0 to 15.0 | 5.1, 5.4 |
+
+**Most sums need no merge.** A pair matters as a whole only if it has a reversal, two sums before the window, or enough in it for a wanted link. A table of loads, by a hash of the pair, finds those in three flat loops.
+The merge, the spells and the links had been 31% of the search, and that table costs 10%. A bank with months of history and pairs that pay again and again will gain less, and was not measured.
+
+**One lock had held all habits**, across a batch of cache misses. On a host that withholds a core, every thread then waits for the one that has it. Each shard now has its own. Only [whole rounds](where-the-time-goes.md) can show what that gains.
+
+| Not kept, or not built | Why |
+|---|---|
+| Standing habits and links | The window moves daily, and with it every habit. A tail's pair needs its earlier days, which are all over the ledger. The leader would also have to prepare, on the cores that keep up the log. |
+| `Long.compress` for the varints | A tenth of the decoding, and slow on some processors |
+| No branch on a change of bin | Kept, but I had expected a third of the decoding, and it gave under a tenth. That is now the largest part, at a fifth of the search. |
+
+At about 160 ns a pair on that machine, the search is still at three or four times its floor.
+
+**The hub's join** was replayed on 33 shuffled copies of real uploads, with 14 million links. It fell from 19 CPU seconds to 6.6, and from 10 s to 3.4 on four cores. So it was not spread over ranks.
+
+| Change | Its part of the old profile |
+|---|--:|
+| Only joints, and roots that keep a branch, are sorted. Most links have no joint, and a tree's heaviest needs no sort. | 17% |
+| Groups are no longer made of single links, and chords are found by an array and not a map | About 25% |
+| Columns have their size at once. They had been copied for each of 81 pairs of banks. | 7% |
+| Links are decoded into columns, with no object each | Most of the collector's 13% |
+
 ## Details that the manual leaves out
 
 - **Watches.** Like payments that add up to over three times the amount count as its split, and come last, only if the account has other such amounts that explain the rest. Otherwise, or with over 16 on one day, they are a payday, and not shown.

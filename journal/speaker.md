@@ -52,8 +52,37 @@ A tile's vertices have one stretch of rows, in another order. So the thread that
 
 ## The roster
 
-At first both ranges coded all of it with their seats, so that a survivor had every page. Each now codes its half after it has sent its classes, when even the slowest bank waits for a trip. The packed pseudonyms stay, so a survivor can code the rest.
+At first both ranges coded all of it with their seats, so that a survivor had every page. Each now codes its half. The packed pseudonyms stay, so a survivor can code the rest.
 Rows must then be looked up again, and **a range's CPU did not fall**: 0.39 s before, and 0.21 and 0.18 now. But the seats are ready in half the time.
+
+## Cheaper names
+
+Names and alignment ended at 33 s at full size, and the first pairs left at 44. The aim was to make the alignment stand, or far cheaper.
+
+A bank of 7.4 million ids was replayed, from its names to the end of both swaps. These are ns an id on a crowded machine, from single profiles. All pseudonyms and the roster are the same as before.
+
+| | Before | After | By what |
+|---|--:|--:|---|
+| Decoding and hashing | 110 | 63 | 512 names take each round of SipHash together, in a loop that the JIT vectorizes |
+| Sorting the bins | 40 | 20 | One pass into cells, which moves all three columns |
+| Mirrors | 70 | 56 | Bits by line, and no adding up without a reversal |
+| Coding supports and classes | 25 | 15 | Plain columns, from level 4. The tape that was decoded had the old form. |
+| All of it, with the whole roster | 540 | 415 | |
+
+**That is a quarter, and not "far cheaper".** Three things that the replay cannot show should matter more.
+
+- **The dictionary went through the node and its pipe**, six times a bank, or 43 GB a round. An engine now reads each page from its voter's file.
+- **A gateway passed some 13,000 short messages** for slices and pieces, half of them ahead of the first pairs. They now go in bundles, about 600.
+- The roster is coded beside the resistances, and no longer between the two halves of a swap.
+
+The guess from mirrors held all sums of one payee at once, which for the month's merchants was 200 MB at 1.5 million accounts. It now goes by pair, in bounded batches.
+
+| Not built | What it would gain, by that profile |
+|---|---|
+| A lasting hash of each name, stored | The hashing, less 1.2 GB of reading. The order must still be fresh, or the hub could follow a ghost's place from night to night, so the sort, the seats and the roster stay. |
+| The next round's key in each greeting, and rolls prepared under it | Two fifths. But a retried or refused round has another number, and a round soon after the last would have nothing. |
+| Each range sorts half of the peers' ghosts | 3.5 CPU s at a range, for 2.3 of sending. It would pay with more ranges, where **every range still holds and hashes all ids**, 30 bytes each. |
+| Inner pairs that wait for no peer | Their rates count the peers' support, and a sample only grows. So they would be drawn too densely, and bytes are over their limit already. The same goes for sure pairs. |
 
 ## What was not worth it
 
