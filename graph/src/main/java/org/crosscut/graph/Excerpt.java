@@ -33,9 +33,9 @@ final class Excerpt {
               for (int v = from + 1; v < to; v++) start[v + 1] += start[v];
               Rows rows = page.rows;
               int index = from / Graph.PAGE_ROWS;
-              targets.put(index, rows.coder().write(rows.target(), 0, size));
+              targets.put(index, rows.coder().writePlain(rows.target(), 0, size));
               isCoded[index] = EntryCode.encode(rows.weight(), size, rows.codes());
-              weights.put(index, rows.coder().write(rows.codes(), 0, size));
+              weights.put(index, rows.coder().writePlain(rows.codes(), 0, size));
             }));
     long entries = 0;
     for (int page = 1; page <= pages; page++) {

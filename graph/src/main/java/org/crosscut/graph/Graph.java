@@ -129,7 +129,7 @@ public final class Graph {
       float[] weight = rows.weight();
       int[] code = rows.codes();
       isCoded[from / PAGE_ROWS] = EntryCode.encode(weight, rows.size(), code);
-      weights.put(from / PAGE_ROWS, rows.coder().write(code, 0, rows.size()));
+      weights.put(from / PAGE_ROWS, rows.coder().writePlain(code, 0, rows.size()));
     });
     return with(new Entries.InColumns(ends, entryCount(), targets, weights.seal(), isCoded));
   }

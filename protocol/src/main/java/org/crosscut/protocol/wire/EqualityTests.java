@@ -6,11 +6,13 @@ import java.security.KeyFactory;
 import java.security.spec.NamedParameterSpec;
 import java.security.spec.XECPrivateKeySpec;
 import java.security.spec.XECPublicKeySpec;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import javax.crypto.KeyAgreement;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -41,19 +43,19 @@ public record EqualityTests(String secret) {
   /** {@code subjects} tell the peer which texts of its own to take. */
   public byte[] ask(BitSet subjects, List<String> texts) {
     ByteWriter out = new ByteWriter().writeBytes(subjects.toByteArray());
-    for (int test = 0; test < texts.size(); test++) {
-      out.writeRaw(multiply(test, pointOf(texts.get(test))), 0, POINT_BYTES);
-    }
+    products(texts).forEach(point -> out.writeRaw(point, 0, POINT_BYTES));
     return Envelope.seal(QUESTION_TOPIC, 1, out.toArray());
   }
 
   public byte[] answer(byte[] question, Function<BitSet, List<String>> textsOf) {
     ByteReader in = Envelope.read(QUESTION_TOPIC, 1, question);
     List<String> texts = textsOf.apply(BitSet.valueOf(in.readBytes()));
+    List<BigInteger> asked = texts.stream().map(_ -> readPoint(in)).toList();
+    List<byte[]> own = products(texts);
+    List<Integer> checks = checks(asked);
     ByteWriter out = new ByteWriter();
     for (int test = 0; test < texts.size(); test++) {
-      out.writeRaw(multiply(test, pointOf(texts.get(test))), 0, POINT_BYTES);
-      out.writeInt(check(test, in));
+      out.writeRaw(own.get(test), 0, POINT_BYTES).writeInt(checks.get(test));
     }
     in.expectEnd();
     return Envelope.seal(ANSWER_TOPIC, 1, out.toArray());
@@ -62,17 +64,36 @@ public record EqualityTests(String secret) {
   /** Which of the texts that it asked about are equal. */
   public BitSet passed(byte[] answer) {
     ByteReader in = Envelope.read(ANSWER_TOPIC, 1, answer);
+    List<BigInteger> points = new ArrayList<>();
+    List<Integer> told = new ArrayList<>();
+    while (in.remaining() > 0) {
+      points.add(readPoint(in));
+      told.add(in.readInt());
+    }
+    List<Integer> own = checks(points);
     BitSet equal = new BitSet();
-    for (int test = 0; in.remaining() > 0; test++) equal.set(test, check(test, in) == in.readInt());
+    for (int test = 0; test < own.size(); test++)
+      equal.set(test, own.get(test).equals(told.get(test)));
     return equal;
   }
 
-  /** Of the next point, once it has both factors. */
-  private int check(int test, ByteReader in) {
+  private List<byte[]> products(List<String> texts) {
+    return Parallel.map(texts.size(), test -> multiply(test, pointOf(texts.get(test))));
+  }
+
+  /** Of each point, once it has both factors. */
+  private List<Integer> checks(List<BigInteger> points) {
+    return Parallel.map(
+        points.size(),
+        test ->
+            HexFormat.fromHexDigits(
+                new Sha256().add(multiply(test, points.get(test))).hex(), 0, 8));
+  }
+
+  private static BigInteger readPoint(ByteReader in) {
     byte[] bigEndian = new byte[POINT_BYTES];
     for (int at = POINT_BYTES - 1; at >= 0; at--) bigEndian[at] = (byte) in.readByte();
-    return HexFormat.fromHexDigits(
-        new Sha256().add(multiply(test, new BigInteger(1, bigEndian))).hex(), 0, 8);
+    return new BigInteger(1, bigEndian);
   }
 
   /** Half of all digests lie on the curve's twist, which a product would still show. */

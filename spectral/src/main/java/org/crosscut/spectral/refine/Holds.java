@@ -69,17 +69,19 @@ public final class Holds {
       double degree = 0;
       double cut = 0;
       float all = 0;
-      float inside = 0;
+      float outside = 0;
       for (int e = first; e < end; e++) {
+        float differs = ((heard[e] ^ own) | -(heard[e] ^ own)) >>> 31;
         degree += weight[e];
-        cut += weight[e] - ClusterTotals.ifSame(own, heard[e], weight[e]);
+        cut += differs * weight[e];
         all += paid[e];
-        inside += ClusterTotals.ifSame(own, heard[e], paid[e]);
+        outside += differs * paid[e];
       }
+      float inside = all - outside;
       if (own >= 0 && own < sums.length / ClusterTotals.FIELDS)
         ClusterTotals.addRow(own, degree, cut, sums);
       if (end - first >= PAYERS_OF_PROCESSOR
-          && 2 * (all - inside) > degree
+          && 2 * outside > degree
           && payers(paid, first, end) >= PAYERS_OF_PROCESSOR) {
         hold[v] = PINNED;
       } else if (inside > 0) {
