@@ -73,6 +73,9 @@ final class BenchCommand extends Action {
   @Option(names = "--planted", paramLabel = "N", description = "hub: plant so many, and not k.")
   private @Nullable Integer planted;
 
+  @Option(names = "--month", description = "hub: most pairs cross banks, and merchants are huge.")
+  private boolean month;
+
   @Option(names = "--upload", paramLabel = "SECONDS", description = "hub: how long each takes.")
   private double uploadSeconds;
 
@@ -163,7 +166,7 @@ final class BenchCommand extends Action {
                 .run(rig);
         case HUB ->
             HubBench.run(
-                new HubBench.Graph(accounts, Objects.requireNonNullElse(planted, k), chosen),
+                new HubBench.Graph(accounts, Objects.requireNonNullElse(planted, k), month, chosen),
                 k,
                 nodesPerSite,
                 new HubBench.Pace(uploadSeconds, staggerSeconds),

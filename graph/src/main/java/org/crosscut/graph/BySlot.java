@@ -1,17 +1,12 @@
 package org.crosscut.graph;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 
 /**
  * An array by slot, as a {@link Halo} sees it: so many ints for each slot, end to end. It is read
  * and written many places at a call, so that each type of array has flat loops of its own.
  */
 record BySlot(int width, Reader reader, Writer writer) {
-  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
-
   /** Replaces each of the first so many places by the number there. */
   interface Reader {
     void readInPlace(int[] places, int count);
@@ -33,23 +28,6 @@ record BySlot(int width, Reader reader, Writer writer) {
         (places, numbers, count) -> {
           for (int i = 0; i < count; i++) {
             values[places[i]] = numbers[i];
-          }
-        });
-  }
-
-  /** Only marked places are read, and writing one marks it. */
-  static BySlot ofMarks(long[] marks) {
-    return new BySlot(
-        1,
-        (places, count) -> Arrays.fill(places, 0, count, 0),
-        (places, _, count) -> {
-          for (int i = 0; i < count; ) {
-            int word = places[i] >>> 6;
-            long bits = 0;
-            for (; i < count && places[i] >>> 6 == word; i++) {
-              bits |= 1L << places[i];
-            }
-            var _ = (long) WORDS.getAndBitwiseOr(marks, word, bits);
           }
         });
   }

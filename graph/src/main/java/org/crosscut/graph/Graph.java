@@ -397,7 +397,7 @@ public final class Graph {
   /** A bit for each slot, given one for each owned vertex. Collective. */
   public long[] withHalo(long[] marks) {
     long[] bySlot = Arrays.copyOf(marks, Math.ceilDiv(slots(), Long.SIZE));
-    halo.refreshChanged(BySlot.ofMarks(bySlot), marks);
+    halo.refreshMarks(marks, bySlot);
     return bySlot;
   }
 

@@ -1,5 +1,7 @@
 package org.crosscut.graph;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class Halo {
   private static final int STRETCHES_A_WAVE = 1 << 10;
 
   private static final int IDS_AT_ONCE = 1 << 10;
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final byte[] NOTHING = new byte[0];
 
   private final Team team;
@@ -105,14 +108,21 @@ public final class Halo {
     return late == null || has(id) ? base + ids.numberOf(id) : late.slotOf(id);
   }
 
-  /** As bits, or as a list if that is shorter. */
   private byte[] wanted(int rank) {
     int count = rank == team.rank() ? 0 : firstSlot(rank + 1) - firstSlot(rank);
-    if (count == 0) {
-      return NOTHING;
-    }
-    long[] bits = ids.bits(partition.first(rank), partition.first(rank + 1));
-    if (count > partition.count(rank) / Byte.SIZE) {
+    return count == 0
+        ? NOTHING
+        : writeBits(ids.bits(partition.first(rank), partition.first(rank + 1)), count);
+  }
+
+  private long[] served(byte[] wanted) {
+    return wanted.length == 0 ? new long[0] : readBits(new ByteReader(wanted), owned);
+  }
+
+  /** Words in which so many bits are set: as they are, or as a list if that is shorter. */
+  private static byte[] writeBits(long[] bits, int count) {
+    if (count == 0) return NOTHING;
+    if (count > bits.length * Long.BYTES) {
       return new ByteWriter().writeBoolean(true).writeBytes(Packed.of(bits)).toArray();
     }
     int[] list = new int[count];
@@ -120,15 +130,9 @@ public final class Halo {
     return new ByteWriter().writeBoolean(false).writeBytes(Narrow.of(list)).toArray();
   }
 
-  private long[] served(byte[] wanted) {
-    if (wanted.length == 0) {
-      return new long[0];
-    }
-    ByteReader in = new ByteReader(wanted);
-    if (in.readBoolean()) {
-      return Packed.longs(in.readBytes());
-    }
-    long[] bits = new long[Math.ceilDiv(owned, Long.SIZE)];
+  private static long[] readBits(ByteReader in, int length) {
+    if (in.readBoolean()) return Packed.longs(in.readBytes());
+    long[] bits = new long[Math.ceilDiv(length, Long.SIZE)];
     for (int v : Narrow.ints(in.readBytes())) {
       bits[v / Long.SIZE] |= 1L << v;
     }
@@ -266,6 +270,45 @@ public final class Halo {
           unpack(values, count, scratch, in);
         });
     if (late != null) late.refreshChanged(values, changed);
+  }
+
+  /** Marks the slots whose owners have marked them. A stretch has a bit for each id served. */
+  void refreshMarks(long[] marks, long[] bySlot) {
+    exchange(
+        1,
+        Integer.MAX_VALUE,
+        (rank, stretch, _) -> packMarks(served.get(rank), marks, stretch),
+        (rank, stretch, in, _) -> {
+          int first = firstSlot(rank, stretch);
+          long[] bits = readBits(in, firstSlot(rank, stretch + 1) - first);
+          for (int i = 0; i < bits.length; i++) {
+            or(bySlot, first / Long.SIZE + i, bits[i] << first);
+            or(bySlot, first / Long.SIZE + i + 1, bits[i] >>> 1 >>> ~first);
+          }
+        });
+    if (late != null) late.refreshMarks(marks, bySlot);
+  }
+
+  private static void or(long[] words, int word, long bits) {
+    if (bits != 0) {
+      var _ = (long) WORDS.getAndBitwiseOr(words, word, bits);
+    }
+  }
+
+  private static byte[] packMarks(long[] served, long[] marks, int stretch) {
+    int from = stretch * (STRETCH / Long.SIZE);
+    int to = Math.min(from + STRETCH / Long.SIZE, Math.min(served.length, marks.length));
+    long[] bits = new long[Math.max(0, to - from) + 1];
+    int length = 0;
+    int count = 0;
+    for (int word = from; word < to; length += Long.bitCount(served[word++])) {
+      if ((marks[word] & served[word]) == 0) continue;
+      long some = Long.compress(marks[word], served[word]);
+      bits[length / Long.SIZE] |= some << length;
+      bits[length / Long.SIZE + 1] |= some >>> 1 >>> ~length;
+      count += Long.bitCount(some);
+    }
+    return writeBits(Arrays.copyOf(bits, Math.ceilDiv(length, Long.SIZE)), count);
   }
 
   private static int listChanged(long[] served, long[] changed, int stretch, Scratch into) {

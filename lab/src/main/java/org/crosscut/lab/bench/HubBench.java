@@ -67,7 +67,7 @@ public final class HubBench {
   }
 
   /** What is planted in the uploads. */
-  public record Graph(int accounts, int clusters, long seed) {}
+  public record Graph(int accounts, int clusters, boolean isMonth, long seed) {}
 
   /** Seeks k clusters, once for each night. The compiler works on during the first. */
   public static void run(
@@ -83,7 +83,8 @@ public final class HubBench {
             IntStream.range(0, MadeUpSample.BANKS).mapToObj(b -> "bank" + b).toList(),
             false,
             Weighting.AMOUNT);
-    MadeUpSample sample = new MadeUpSample(graph.accounts, graph.clusters, graph.seed);
+    MadeUpSample sample =
+        new MadeUpSample(graph.accounts, graph.clusters, graph.isMonth, graph.seed);
     requireHeap(ranks * HubMemory.bytes(spec, graph.accounts, sample.ghosts(), ranks), out);
     try (MadeUpUploads uploads = new MadeUpUploads(sample)) {
       out.accept(

@@ -22,14 +22,17 @@ import org.crosscut.protocol.wire.UploadHeader;
  *
  * <p>Each bank's rows are cut alike into <em>units</em>. A community has a block of several at its
  * home, and one at another bank, among the last. A peer pays every sixth row of each unit.
+ *
+ * <p>In a <em>month</em> each community has a block at every bank, so 85% of the pairs cross. A
+ * peer pays every other row, two merchants have a ninth of all accounts each, and there are no
+ * rings.
  */
 final class MadeUpSample {
   static final int BANKS = 9;
 
-  private static final int PERIOD = 6;
   private static final int FEWEST_UNITS = 8;
   private static final int MOST_UNITS = 30;
-  private static final int FEWEST_IN_UNIT = 2 * PERIOD;
+  private static final int FEWEST_IN_UNIT = 12;
   private static final int IN_RING = 8;
 
   // A row's mean number of neighbours.
@@ -43,7 +46,11 @@ final class MadeUpSample {
   private static final int USUAL_STEP = 32;
   private static final int RING_STEP = 64;
 
+  private static final double MERCHANT_SHARE = 0.25;
+
   private final long seed;
+  private final boolean isMonth;
+  private final int period;
 
   /** Units by block. Block b is a community's home, and block b + homes another's outpost. */
   private final Partition blocks;
@@ -53,15 +60,17 @@ final class MadeUpSample {
   private final int unit;
   private final int rows;
 
-  MadeUpSample(int accounts, int k, long seed) {
+  MadeUpSample(int accounts, int k, boolean isMonth, long seed) {
     this.seed = seed;
-    this.homes = k / (BANKS + 1);
-    this.rings = k - homes * BANKS;
+    this.isMonth = isMonth;
+    this.period = isMonth ? 2 : 6;
+    this.homes = isMonth ? k : k / (BANKS + 1);
+    this.rings = isMonth ? 0 : k - homes * BANKS;
     SplittableRandom random = new SplittableRandom(seed);
-    int[] units = new int[Math.max(1, 2 * homes)];
+    int[] units = new int[Math.max(1, isMonth ? homes : 2 * homes)];
     Arrays.setAll(units, b -> b < homes ? random.nextInt(FEWEST_UNITS, MOST_UNITS + 1) : 1);
     this.blocks = Partition.ofSizes(units);
-    this.unit = PERIOD * Math.round((float) accounts / BANKS / blocks.total() / PERIOD);
+    this.unit = period * Math.round((float) accounts / BANKS / blocks.total() / period);
     this.rows = unit * blocks.total();
     if (homes < 2 || unit < FEWEST_IN_UNIT) {
       throw new Refusal("the hub's benchmark needs a k of 20 or more, and 250 accounts a cluster");
@@ -75,7 +84,7 @@ final class MadeUpSample {
 
   /** Of all banks. */
   long ghosts() {
-    return BANKS * (BANKS - 1L) * (rows / PERIOD);
+    return BANKS * (BANKS - 1L) * (rows / period);
   }
 
   int[] blockStarts() {
@@ -85,7 +94,7 @@ final class MadeUpSample {
   UploadHeader header(int bank, Map<String, Double> errors) {
     List<UploadHeader.Peer> peers = new ArrayList<>();
     for (int peer = 0; peer < BANKS; peer++) {
-      int ghosts = peer == bank ? 0 : rows / PERIOD;
+      int ghosts = peer == bank ? 0 : rows / period;
       peers.add(new UploadHeader.Peer(1, ghosts, ghosts));
     }
     return new UploadHeader(rows, peers, errors);
@@ -99,6 +108,7 @@ final class MadeUpSample {
   /** The planted cluster. */
   int label(int bank, int row) {
     int block = blocks.owner(row / unit);
+    if (isMonth) return block;
     if (block >= homes) {
       return (block - homes) * BANKS + Math.floorMod(bank - distance(block - homes), BANKS);
     }
@@ -125,7 +135,7 @@ final class MadeUpSample {
       int itsUnit = Math.floorMod(first + i - turn(place), blocks.total());
       row[i] = itsUnit * unit + place;
       block[i] = itsUnit;
-      for (int peer = place % PERIOD; peer < BANKS; peer += PERIOD) {
+      for (int peer = place % period; peer < BANKS; peer += period) {
         if (peer != bank) paid.get(peer).add(i);
       }
     }
@@ -135,18 +145,20 @@ final class MadeUpSample {
 
   /** The target of a random ghost in some units of a peer. */
   private int ghost(int bank, int peer, int firstUnit, int endUnit, SplittableRandom random) {
-    int lap = random.nextInt(unit / PERIOD);
-    int itsUnit = random.nextInt(firstUnit, endUnit);
-    int seat = (itsUnit + turn(lap * PERIOD + bank % PERIOD)) % blocks.total();
-    return rows + (peer > bank ? peer - 1 : peer) * (rows / PERIOD) + lap * blocks.total() + seat;
+    return ghost(bank, peer, random.nextInt(unit / period), random.nextInt(firstUnit, endUnit));
+  }
+
+  private int ghost(int bank, int peer, int lap, int itsUnit) {
+    int seat = (itsUnit + turn(lap * period + bank % period)) % blocks.total();
+    return rows + (peer > bank ? peer - 1 : peer) * (rows / period) + lap * blocks.total() + seat;
   }
 
   EdgePage page(int bank, int index) {
     SplittableRandom random = new SplittableRandom(Hashing.mix(seed, bank, index));
     int first = index * EdgePage.ROWS;
     int[] start = new int[Math.min(EdgePage.ROWS, rows - first) + 1];
-    IntArrayList target = new IntArrayList(PERIOD * start.length);
-    IntArrayList step = new IntArrayList(PERIOD * start.length);
+    IntArrayList target = new IntArrayList(6 * start.length);
+    IntArrayList step = new IntArrayList(6 * start.length);
     IntArrayList drawn = new IntArrayList();
     for (int i = 0, block = 0; i + 1 < start.length; i++) {
       block = blocks.owner((first + i) / unit, block);
@@ -170,19 +182,28 @@ final class MadeUpSample {
 
   private void draw(int bank, int block, int row, SplittableRandom random, IntArrayList into) {
     int home = block % homes;
+    double stays = isMonth ? 1.0 / BANKS : 1;
     if (block == home) {
       int end = blocks.first(block + 1) * unit;
       double later = (end - row - 1.0) / (blocks.count(block) * unit);
-      for (int n = about(IN_COMMUNITY * later, random); n > 0; n--) {
+      for (int n = about(stays * IN_COMMUNITY * later, random); n > 0; n--) {
         into.add(random.nextInt(row + 1, end));
       }
     }
-    int partner = Math.floorMod(bank + (block == home ? 1 : -1) * distance(home), BANKS);
-    int there = block == home ? home + homes : home;
-    for (int n = about(HOMEWARD / blocks.count(block), random); n > 0; n--) {
-      into.add(ghost(bank, partner, blocks.first(there), blocks.first(there + 1), random));
+    if (isMonth) {
+      for (int n = about((1 - stays) * IN_COMMUNITY / 2, random); n > 0; n--) {
+        int peer = (bank + random.nextInt(1, BANKS)) % BANKS;
+        into.add(ghost(bank, peer, blocks.first(block), blocks.first(block + 1), random));
+      }
+      if (bank > 0 && random.nextDouble() < MERCHANT_SHARE) into.add(ghost(bank, 0, 0, 0));
+    } else {
+      int partner = Math.floorMod(bank + (block == home ? 1 : -1) * distance(home), BANKS);
+      int there = block == home ? home + homes : home;
+      for (int n = about(HOMEWARD / blocks.count(block), random); n > 0; n--) {
+        into.add(ghost(bank, partner, blocks.first(there), blocks.first(there + 1), random));
+      }
     }
-    for (int n = about(IN_BANK * (rows - row - 1) / rows, random); n > 0; n--) {
+    for (int n = about(Math.sqrt(stays) * IN_BANK * (rows - row - 1) / rows, random); n > 0; n--) {
       into.add(random.nextInt(row + 1, rows));
     }
     for (int n = about(STRAY, random); n > 0; n--) {

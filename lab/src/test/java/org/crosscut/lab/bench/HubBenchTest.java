@@ -16,7 +16,7 @@ class HubBenchTest {
   @Test
   void theHubFindsWhatWasPlantedInTheUploads() {
     List<String> lines = new ArrayList<>();
-    HubBench.run(new HubBench.Graph(400_000, 50, 1), 50, 5, PACE, 1, lines::add);
+    HubBench.run(new HubBench.Graph(400_000, 50, false, 1), 50, 5, PACE, 1, lines::add);
     String last = lines.getLast();
     assertTrue(Double.parseDouble(last.substring(last.lastIndexOf(' '))) > 0.98, last);
   }
@@ -25,6 +25,6 @@ class HubBenchTest {
   void tooFewAccountsForTheClustersAreRefused() {
     assertThrows(
         Refusal.class,
-        () -> HubBench.run(new HubBench.Graph(1000, 50, 1), 50, 1, PACE, 1, _ -> {}));
+        () -> HubBench.run(new HubBench.Graph(1000, 50, false, 1), 50, 1, PACE, 1, _ -> {}));
   }
 }

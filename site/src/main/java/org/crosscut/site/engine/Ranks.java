@@ -60,6 +60,7 @@ public final class Ranks {
   private @Nullable Thread rehearsal;
   private long forgotten = -1;
   private boolean hasRun;
+  private boolean hasGarbage;
 
   private Ranks(Pipe pipe, Program program) {
     this.pipe = pipe;
@@ -220,7 +221,9 @@ public final class Ranks {
   /** The collection closes the round's temporary files, and spares the next round its marking. */
   private synchronized void forget(long epoch) {
     forgotten = Math.max(forgotten, epoch);
-    if (kept.keySet().removeIf(key -> key.epoch <= forgotten) && runs.isEmpty()) {
+    hasGarbage |= kept.keySet().removeIf(key -> key.epoch <= forgotten);
+    if (hasGarbage && runs.isEmpty()) {
+      hasGarbage = false;
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Threads.POOL).execute(this::collect);
     }
   }

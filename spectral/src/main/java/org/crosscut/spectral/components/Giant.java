@@ -3,7 +3,9 @@ package org.crosscut.spectral.components;
 import java.util.Arrays;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds nearly all of one component, with a bit for each slot. The ranks' {@link Flood}s mostly
- * touch each other, which a sample of the rows shows. They then absorb what lies beside them.
+ * touch each other, which a sample of the rows shows. They then absorb what lies beside them. Where
+ * few edges stay on a rank, the floods stay small, and first grow breadth first.
  */
 final class Giant {
   /** A contact that the sample misses is found later, which only takes longer. */
@@ -22,6 +25,12 @@ final class Giant {
 
   /** Absorbing goes on while it gains one in so many of the giant, or of the rest. */
   private static final int LEAST_GAIN = 4;
+
+  /** With less than one vertex in so many, a giant grows from its own rows and not the others'. */
+  private static final int SMALL = 32;
+
+  /** The other neighbours of a longer row are left to find it themselves. */
+  private static final int LONGEST_PUSHED = 1 << 12;
 
   private Giant() {}
 
@@ -35,7 +44,58 @@ final class Giant {
     long[] dry = joined(graph, flood(graph, ahead, meanwhile).marks());
     long all = graph.partition().total();
     long left = Collectives.sum(graph.team(), Marks.count(Marks.below(dry, graph.owned())));
-    for (long gain = all;
+    if ((all - left) * SMALL < all) {
+      long[] wet = Marks.others(Marks.below(dry, graph.owned()), graph.owned());
+      left = all - grow(graph, wet, all - left);
+      dry = graph.withHalo(Marks.others(wet, graph.owned()));
+    }
+    absorb(graph, dry, left);
+    return dry;
+  }
+
+  /** Adds owned vertices while they grow quickly, and returns how many all ranks have. */
+  private static long grow(Graph graph, long[] wet, long count) {
+    long all = graph.partition().total();
+    long[] front = wet.clone();
+    long size = count;
+    for (long gain = count; size * SMALL < all && LEAST_GAIN * gain > size; size += gain) {
+      int[][] heard = Collectives.exchange(graph.team(), neighboursByRank(graph, front));
+      Arrays.fill(front, 0);
+      for (int[] ids : heard) {
+        for (int id : ids) Marks.set(front, id - graph.first());
+      }
+      Arrays.setAll(front, word -> front[word] & ~wet[word]);
+      Arrays.setAll(wet, word -> wet[word] | front[word]);
+      gain = Collectives.sum(graph.team(), Marks.count(front));
+    }
+    return size;
+  }
+
+  /** As global ids. */
+  private static int[][] neighboursByRank(Graph graph, long[] marks) {
+    int[] ids =
+        Neighbours.collect(
+            graph,
+            marks,
+            (rows, list) -> {
+              int[] start = rows.start();
+              int[] target = rows.target();
+              for (int i = 0; i < rows.count(); i++) {
+                int end = Math.min(start[i + 1], start[i] + LONGEST_PUSHED);
+                for (int e = start[i]; e < end; e++) list.add(graph.globalId(target[e]));
+              }
+            });
+    Owners owners = new Owners(graph.partition());
+    return Parallel.map(
+            graph.team().size(),
+            rank -> Arrays.stream(ids).filter(id -> owners.of(id) == rank).toArray())
+        .toArray(int[][]::new);
+  }
+
+  /** All ranks together have so many dry vertices. */
+  private static void absorb(Graph graph, long[] dry, long count) {
+    long all = graph.partition().total();
+    for (long gain = all, left = count;
         left > 0 && LEAST_GAIN * gain > Math.min(left, all - left);
         left -= gain) {
       long[] beside = beside(graph, dry);
@@ -43,7 +103,6 @@ final class Giant {
       Arrays.setAll(dry, word -> dry[word] & ~absorbed[word]);
       gain = Collectives.sum(graph.team(), Marks.count(beside));
     }
-    return dry;
   }
 
   private static Flood flood(Graph graph, @Nullable Flood ahead, Runnable meanwhile) {

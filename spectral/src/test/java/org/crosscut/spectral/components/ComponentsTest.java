@@ -17,6 +17,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.pass.Vertices;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +44,22 @@ class ComponentsTest {
       assertArrayEquals(
           expected, SmallGraphs.byVertex(ranks, vertices, edges, Components::of), "seed " + seed);
     }
+  }
+
+  /** No rank's own edges have a giant, so it must grow across ranks. */
+  @Test
+  void findsAGiantWhoseEdgesNearlyAllCrossRanks() {
+    Random random = new Random(1);
+    int vertices = 200_000;
+    EdgeList edges = new EdgeList();
+    DisjointSets sets = new DisjointSets(vertices);
+    for (int edge = 0; edge < 2 * vertices; edge++) {
+      edges.add(random.nextInt(vertices), random.nextInt(vertices), 1);
+      sets.union(edges.from()[edge], edges.to()[edge]);
+    }
+    assertArrayEquals(
+        IntStream.range(0, vertices).map(sets::find).toArray(),
+        SmallGraphs.byVertex(12, vertices, edges, Components::of));
   }
 
   /** Runs of ids are chains, so ranks have giants, of which only some touch. */
