@@ -25,12 +25,14 @@ final class Copier {
   private static final Duration TICK = Duration.ofSeconds(2);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
 
+  private static final long TRUSTED_MILLIS = 10_000;
+
   /** A copy that no voter has vouched for so long may hold sums that have left the window. */
   private static final long KEPT_MILLIS = 60_000;
 
   private final Node node;
   private final Path folder;
-  private long currentAtMillis = Node.monotonicMillis();
+  private long currentAtMillis = Node.monotonicMillis() - TRUSTED_MILLIS;
   private String state = "";
 
   Copier(Node node) {
@@ -45,7 +47,7 @@ final class Copier {
   }
 
   private void step() {
-    if (node.inRound()) return;
+    if (node.inRound() || Node.monotonicMillis() - currentAtMillis < TRUSTED_MILLIS) return;
     int district = node.workers().indexOf(node.config().name());
     try {
       if (Node.monotonicMillis() - currentAtMillis > KEPT_MILLIS) Disk.deleteTree(folder);

@@ -3,7 +3,9 @@ package org.crosscut.bank.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.crosscut.bank.standing.Offers;
 import org.crosscut.base.Aborted;
@@ -48,6 +50,9 @@ final class VoterService {
   static final int CUT_FILES = 5;
   static final int TAIL = 6;
 
+  private static final Duration LOOK = Duration.ofMillis(20);
+  private static final int LOOKS_FOR_A_CUT = 250;
+
   /** What a reply is taken to need while it is being made. */
   private static final long REPLY_BYTES = 4 << 20;
 
@@ -83,7 +88,15 @@ final class VoterService {
   private byte[] offer(Path standing, byte[] request) {
     ByteReader in = new ByteReader(request);
     long round = in.readVarLong();
-    return Offers.answer(standing, in.readBytes(), mark -> ledger.snapshot(round).tailSince(mark));
+    return Offers.answer(standing, in.readBytes(), mark -> awaitCut(round).tailSince(mark));
+  }
+
+  /** No other voter has this one's tail, and a worker may hear of the round before it does. */
+  private Snapshot awaitCut(long round) {
+    for (int look = 0; look < LOOKS_FOR_A_CUT && !ledger.heldRounds().contains(round); look++) {
+      LockSupport.parkNanos(LOOK.toNanos());
+    }
+    return ledger.snapshot(round);
   }
 
   private byte[] inTurn(BulkCall call, Supplier<byte[]> answer) throws InterruptedException {

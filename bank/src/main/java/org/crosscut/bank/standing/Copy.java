@@ -7,6 +7,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.Disk;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.ledger.Pin;
 import org.crosscut.ledger.Tail;
 import org.crosscut.net.raft.VoterSet;
 import org.jspecify.annotations.Nullable;
@@ -40,19 +44,23 @@ public record Copy(Voters voters) implements Standing.Supply {
   }
 
   /** {@code files} has their lengths. */
-  private record Offer(int turn, Head head, Map<String, Long> files) {}
+  private record Offer(int turn, Head head, long ageMillis, Map<String, Long> files) {}
 
   /** Between rounds, for one district. Returns false if no voter has it. */
   public boolean keepUp(Path folder, int district) throws IOException {
     int half = district % Standing.HALVES;
     Standing.drop(folder, Standing.HALVES - 1 - half);
-    Optional<Offer> offer = choose(folder, half, _ -> true);
+    List<Offer> offers = offers(half);
+    long youngest = offers.stream().mapToLong(Offer::ageMillis).min().orElse(0);
+    // A voter that now leads prepares no more, and its tail only grows.
+    Optional<Offer> offer =
+        choose(folder, half, offers, its -> its.ageMillis <= youngest + Pin.HORIZON.toMillis() / 2);
     return offer.isPresent() && fetch(folder, offer.get(), its -> its == district, true);
   }
 
   @Override
   public Optional<Tail> open(Path folder, int half, IntPredicate districts) {
-    Offer offer = choose(folder, half, its -> tailList(its).length > 0).orElse(null);
+    Offer offer = choose(folder, half, offers(half), its -> tailList(its).length > 0).orElse(null);
     if (offer == null) return Optional.empty();
     try {
       var _ = fetch(folder, offer, districts, false);
@@ -85,23 +93,29 @@ public record Copy(Voters voters) implements Standing.Supply {
   /**
    * The preparation that is here already comes first. Else the halves come from different voters.
    */
-  private Optional<Offer> choose(Path folder, int half, Predicate<Offer> serves) {
-    Head here = Standing.head(folder, half).orElse(null);
+  private static Optional<Offer> choose(
+      Path folder, int half, List<Offer> offers, Predicate<Offer> serves) {
+    Optional<Long> here = Standing.head(folder, half).map(Head::stamp);
+    List<Offer> inTurn = new ArrayList<>(offers);
+    Collections.rotate(inTurn, -half);
+    inTurn.sort(Comparator.comparing(offer -> !here.equals(Optional.of(offer.head.stamp()))));
+    return inTurn.stream().filter(serves).findFirst();
+  }
+
+  private List<Offer> offers(int half) {
     Map<Long, Offer> byStamp = new LinkedHashMap<>();
     for (int turn = 0; turn < VoterSet.MOST_VOTERS; turn++) {
       Offer offer = offer(turn, half);
-      if (offer == null || byStamp.containsKey(offer.head.stamp()) || !serves.test(offer)) continue;
-      if (here != null && here.stamp() == offer.head.stamp()) return Optional.of(offer);
-      byStamp.put(offer.head.stamp(), offer);
+      if (offer != null) byStamp.putIfAbsent(offer.head.stamp(), offer);
     }
-    List<Offer> all = List.copyOf(byStamp.values());
-    return all.isEmpty() ? Optional.empty() : Optional.of(all.get(half % all.size()));
+    return List.copyOf(byStamp.values());
   }
 
   private @Nullable Offer offer(int turn, int half) {
     ByteReader in = new ByteReader(voters.ask(turn, request(half, Offers.LIST).toArray()));
     if (in.remaining() == 0) return null;
-    Offer offer = new Offer(turn, Head.decode(in.readBytes()), new LinkedHashMap<>());
+    Offer offer =
+        new Offer(turn, Head.decode(in.readBytes()), in.readVarLong(), new LinkedHashMap<>());
     while (in.remaining() > 0) offer.files.put(in.readString(), in.readVarLong());
     offer.files.keySet().removeIf(Offers.NAME.asMatchPredicate().negate());
     return offer;

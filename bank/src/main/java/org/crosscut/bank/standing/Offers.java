@@ -23,7 +23,7 @@ import org.crosscut.ledger.Tail;
  * <pre>
  * Request = half:varint (LIST | PIECE name:string offset:varint | TAIL mark:bytes
  *                        | TAIL_FILE mark:bytes number:varint)
- * Offer   = head:bytes (name:string length:varint)*        the answer to LIST
+ * Offer   = head:bytes ageMillis:varint (name:string length:varint)*        the answer to LIST
  * </pre>
  */
 public final class Offers {
@@ -62,7 +62,10 @@ public final class Offers {
   }
 
   private static byte[] list(Path folder) throws IOException {
-    ByteWriter out = new ByteWriter().writeBytes(Files.readAllBytes(folder.resolve(Head.FILE)));
+    Path head = folder.resolve(Head.FILE);
+    ByteWriter out = new ByteWriter().writeBytes(Files.readAllBytes(head));
+    out.writeVarLong(
+        Math.max(0, System.currentTimeMillis() - Files.getLastModifiedTime(head).toMillis()));
     List<Path> files;
     try (Stream<Path> all = Files.walk(folder)) {
       files = all.filter(Files::isRegularFile).toList();

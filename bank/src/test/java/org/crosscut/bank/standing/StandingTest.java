@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import org.crosscut.bank.round.build.Layout;
 import org.crosscut.bank.round.build.LedgerSource;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.Pin;
 import org.crosscut.ledger.Snapshot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,7 +150,7 @@ class StandingTest {
     AtomicLong copiedBytes = new AtomicLong();
     Copy copy =
         new Copy((turn, request) -> {
-          Path asked = turn == 1 ? voter.standing : disks.resolve("a voter with nothing");
+          Path asked = turn == 1 ? voter.standing : disks.resolve("another voter");
           byte[] answer = Offers.answer(asked, request, tail.get());
           if (request[1] == Offers.PIECE) copiedBytes.addAndGet(answer.length);
           return answer;
@@ -174,6 +176,19 @@ class StandingTest {
       assertEquals(turn == 1, copiedBytes.get() == 0);
       read.assertSameBits(folded);
     }
+    // Another voter's is preferred once this one's is over an hour older.
+    Files.setLastModifiedTime(voter.standing.resolve("half-0/head"), FileTime.fromMillis(0));
+    try (Pin pin = voter.ledger.pin(0)) {
+      var _ =
+          Standing.prepare(
+              disks.resolve("another voter"),
+              layout,
+              0,
+              pin.mark(),
+              voter.source(pin.settled(), Weighting.AMOUNT));
+    }
+    copiedBytes.set(0);
+    assertTrue(copy.keepUp(disks.resolve("0"), 0) && copiedBytes.get() > 0);
     tail.set(_ -> new byte[0]);
     Built untailed = new Built(1, source, layout, _ -> new Standing(disks.resolve("0"), copy));
     assertFalse(untailed.hasFolded(0));

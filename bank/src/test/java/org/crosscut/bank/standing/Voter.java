@@ -37,7 +37,7 @@ final class Voter implements AutoCloseable {
   int windowDays;
 
   private final Path folder;
-  private final Ledger ledger;
+  final Ledger ledger;
   private final Intake intake;
   private long position;
   private int joined = BANKS.size() - 1;
