@@ -99,8 +99,9 @@ public final class KeyedHashes {
       next[lane] = (long) Packed.LONGS.get(bytes, start[place[lane]] + ahead);
     }
     for (int lane = 0, end = isLast ? lanes : 0; lane < end; lane++) {
-      long length = start[place[lane] + 1] - start[place[lane]] - NamePage.NAME_FROM;
-      next[lane] = next[lane] & (1L << Byte.SIZE * length) - 1 | length << Long.SIZE - Byte.SIZE;
+      int length = start[place[lane] + 1] - start[place[lane]] - NamePage.NAME_FROM;
+      next[lane] =
+          next[lane] & (1L << Byte.SIZE * length) - 1 | (long) length << Long.SIZE - Byte.SIZE;
     }
     xor(lanes, next, v3);
     rounds(2, lanes);
