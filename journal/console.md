@@ -85,6 +85,7 @@ Flows and rings have ids that last, which the desk files notes under. A group's 
 A dismissal or a pin carries those marks in its `Step`. Tonight's group that has most of them shows the old notes. It *is* that lead if over half of the union is shared, and the size at all banks is within a factor of 1.5.
 The size is needed because a bank often has one member, who would otherwise hide any group that it later joins. A group that swaps all its members at other banks, and keeps its size, still passes for the same.
 It is compared with the members at the decision, never with last night's, so it cannot drift away by small steps.
+The first version let a dismissal hide a group that an alert had since reached. A group's revision is now its number of alerted members.
 
 Watched and alerted accounts are found by the same marks, and each is looked up once a clustering. The list's counts of own members take one scan that reads no names. One group's members take another.
 The page's poll for colleagues' decisions would have left a line in the audit log every three seconds, so it asks for no members.

@@ -116,15 +116,19 @@ class ConsoleGroupsTest {
 
   @Test
   @Order(2)
-  void groupsWithAWatchedOrAlertedAccountComeFirstAtThatBankAlone() {
+  void groupsWithAWatchedOrAlertedAccountComeFirstAtThatBankAloneThoughDismissedBefore() {
     List<String> ranked = ids(north, "");
     String watched = ranked.getLast();
     String account = members(north, GROUPS + "/" + watched).getFirst();
     north.expect(
         200, Request.postJson("/v1/watchlist/add?account=" + account, Map.of("note", "x")));
+    String mules = GROUPS + "/" + groupOf(0);
+    north.expect(200, Request.postJson(mules + "/dismiss", Map.of("note", "before the alert")));
     Request report = Request.postJson("/v1/traces", Map.of("transaction_id", "3-2", "reason", "x"));
     consortium.at("south").expect(202, report);
-    Consortium.await("north is alerted", () -> !north.json("/v1/alerts").path("alerts").isEmpty());
+    Consortium.await(
+        "north is alerted",
+        () -> fields(north.json(mules), "attention").contains("2 accounts with an alert"));
 
     List<JsonNode> rows = north.json(GROUPS).path("groups").valueStream().toList();
     List<String> first =

@@ -3,10 +3,15 @@ package org.crosscut.bank.node;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.crosscut.bank.groups.GroupTable;
+import org.crosscut.bank.groups.GroupTable.Member;
 import org.crosscut.protocol.groups.GroupList;
 
 /**
@@ -16,11 +21,16 @@ import org.crosscut.protocol.groups.GroupList;
 final class GroupRoll {
   static final int NONE = -1;
 
+  private static final int MOST_RECENT = 64;
+
   /** Each listed group's number above its index, ascending. */
   private final long[] indexes;
 
   private final short[] ownAccounts;
   private final Map<Long, Integer> groupsByMark = new HashMap<>();
+
+  /** Each takes a scan, and a page that is open asks again every few seconds. */
+  private final SequencedMap<Integer, List<Member>> recent = new LinkedHashMap<>(16, 1, true);
 
   GroupRoll(GroupList list, GroupTable table) {
     BitSet listed = new BitSet();
@@ -46,6 +56,20 @@ final class GroupRoll {
 
   int ownAccounts(int index) {
     return ownAccounts[index];
+  }
+
+  /** A group's own members, which {@code search} finds unless they were asked for lately. */
+  List<Member> membersOf(int number, Supplier<List<Member>> search) {
+    synchronized (recent) {
+      List<Member> known = recent.get(number);
+      if (known != null) return known;
+    }
+    List<Member> found = search.get();
+    synchronized (recent) {
+      recent.put(number, found);
+      if (recent.size() > MOST_RECENT) recent.pollFirstEntry();
+    }
+    return found;
   }
 
   /** Has {@code search} find those marks that were never asked about. */

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * its watches and alerts, and its decisions of earlier nights.
  */
 final class OwnGroups {
-  private record Key(Clustering clustering, int number) {}
-
   /** A group that was decided on, and how many of its marks are in one of this clustering. */
   private record Forebear(String id, Likeness likeness, int hits) {}
 
@@ -73,7 +71,6 @@ final class OwnGroups {
   private final Desk desk;
   private final TraceBook traces;
   private final Opened<Clustering, GroupRoll> rolls;
-  private final Opened<Key, List<Member>> members = new Opened<>(this::search);
 
   OwnGroups(
       ServedClusterings served, LabelTables tables, FileStore files, Desk desk, TraceBook traces) {
@@ -124,18 +121,16 @@ final class OwnGroups {
 
   /** By their ids. */
   List<Member> membersOf(Clustering clustering, int number) {
-    return members.get(new Key(clustering, number));
+    return rolls
+        .get(clustering)
+        .membersOf(number, () -> read(clustering, table -> search(table, number)));
   }
 
-  private List<Member> search(Key key) {
-    return read(
-        key.clustering,
-        table -> {
-          List<Member> found = new ArrayList<>();
-          table.forEach(number -> number == key.number, found::add);
-          found.sort(Comparator.comparing(member -> member.label().account()));
-          return found;
-        });
+  private static List<Member> search(GroupTable table, int number) {
+    List<Member> found = new ArrayList<>();
+    table.forEach(group -> group == number, found::add);
+    found.sort(Comparator.comparing(member -> member.label().account()));
+    return found;
   }
 
   Set<String> alerted() {
@@ -151,7 +146,9 @@ final class OwnGroups {
           if (index == GroupRoll.NONE) return;
           String id = ListedGroup.id(picked.id(), number);
           Lead lead = leadOf(id, ties, list.get(index).accounts(), roll.ownAccounts(index));
-          marks.put(index, new Marks(ties.attention(), desk.dismissalsOf(lead.id()).get(0)));
+          marks.put(
+              index,
+              new Marks(ties.attention(), desk.dismissalsOf(lead.id()).get(lead.revision())));
         });
     return new Side(roll::ownAccounts, marks);
   }
@@ -162,7 +159,10 @@ final class OwnGroups {
         leadOf(ListedGroup.id(picked.id(), number), ties, accounts, own), ties.attention());
   }
 
-  /** The id stays the same through a dismissal and its undoing, since the notes' tag covers it. */
+  /**
+   * The id stays the same through a dismissal and its undoing, since the notes' tag covers it. The
+   * revision counts the members with an alert, so that a dismissal does not hide one more.
+   */
   private Lead leadOf(String id, Ties ties, int accounts, int own) {
     List<String> same =
         ties.forebears.stream()
@@ -174,7 +174,12 @@ final class OwnGroups {
             .findFirst()
             .orElse(id);
     Stream<String> all = Stream.concat(ties.forebears.stream().map(Forebear::id), Stream.of(id));
-    return new Lead(kept, 0, all.distinct().filter(other -> !other.equals(kept)).toList());
+    int revision =
+        desk.dismissalsOf(kept).keySet().stream()
+            .filter(alerted -> alerted >= ties.alerted)
+            .findFirst()
+            .orElse(ties.alerted);
+    return new Lead(kept, revision, all.distinct().filter(other -> !other.equals(kept)).toList());
   }
 
   /** By the group's number. */

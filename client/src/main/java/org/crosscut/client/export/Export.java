@@ -183,10 +183,10 @@ public final class Export {
     List<String> pinning =
         banks.stream().filter(bank -> hasCases.get(banks.indexOf(bank))).toList();
     if (pinning.isEmpty()) absent.addAll(CASE_TABLES);
-    List<SiteClient> sites =
-        Stream.concat(Stream.of(overview), banks.stream().map(cluster::site)).toList();
+    // Banks get the list last, and a hub that has since taken over has none.
+    List<SiteClient> sites = banks.stream().map(cluster::site).toList();
     if (AwaitedGroups.areReady(sites, id, reporter)) {
-      PagedTable.writeGroups(overview, id, csv(GROUPS));
+      PagedTable.writeGroups(sites.getFirst(), id, csv(GROUPS));
     } else {
       absent.addAll(List.of(GROUPS, GROUP_MEMBERS));
     }

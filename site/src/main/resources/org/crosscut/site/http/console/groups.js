@@ -150,12 +150,12 @@ export async function groupPage(view) {
     heading(
       `Group ${id}`,
       rank === undefined ? 'Not listed' : `With score ${group.score.toFixed(2)} and rank ${count(rank)}`,
-      ` in clustering ${clustering}. Other banks know it by the same id, which holds only there. See also `,
+      ` in clustering ${clustering}. Other banks know it by the same id, but only in this clustering. Its cluster is `,
       clusterLink(view, group.cluster),
       '.',
     ),
-    isBack && el('p', { class: 'caution' }, 'It has changed much since it was dismissed.'),
-    decisions(view, 'groups', group, { item: id, poll: { brief: true }, until: 'it has changed much' }),
+    isBack && el('p', { class: 'caution' }, 'Since it was dismissed, it has changed much or had an alert.'),
+    decisions(view, 'groups', group, { item: id, poll: { brief: true }, until: 'it changes much, or another member has an alert' }),
     groupBody(view, group, evidence, save),
   ];
 }
@@ -207,7 +207,7 @@ function memberTable(view, { members = [] }, { totals, partial }) {
   ];
   return [
     el('div', { class: 'tall', tabindex: 0 }, table(shown, totals)),
-    note(`${view.site} is not told which accounts of other banks are in the group, so sums with those banks cover all their customers.`),
+    note(`A bank is not told which accounts of other banks are in the group, so sums with those banks cover all their customers.`),
   ];
 }
 
