@@ -18,6 +18,7 @@ import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Label;
 import org.crosscut.net.gateway.Packet.Position;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.wire.Topics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,7 +221,8 @@ final class Outbox {
   }
 
   private void queue(Label label) {
-    (isLong(label) ? bulk : brief).add(label);
+    if (isLong(label) && Topics.overtakes(label.topic())) bulk.addFirst(label);
+    else (isLong(label) ? bulk : brief).add(label);
   }
 
   private static boolean isLong(Label label) {

@@ -234,6 +234,20 @@ class GatewayTest {
   }
 
   @Test
+  void theLinksOfFlowsOvertakePagesThatWait() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      Gateway gateway = sites.leader(0);
+      gateway.allow(0, () -> {});
+      AttemptCourier bank = open(gateway, 1, 1);
+      byte[] links = new byte[2 * Outbox.CHUNK_BYTES];
+      bank.send(1, "upload", UPLOAD);
+      bank.send(1, "flow-links/0", links);
+      gateway.allow(3L * Outbox.CHUNK_BYTES, () -> {});
+      assertArrayEquals(links, open(sites.leader(1), 1, 1).receive(0, "flow-links/0"));
+    }
+  }
+
+  @Test
   void messagesWaitForTheirAllowanceAndSignalsDoNot() throws Exception {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       Gateway bank = sites.leader(0);
