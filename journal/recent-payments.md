@@ -44,6 +44,23 @@ A later trial of five warm turns each, with 74% of rows within the bank, agreed 
 
 `ingest` of a million rows with times and ids took 13 s against 10 twice, with about the same CPU at the client, and once 32 s against 47 on a machine that was more crowded. That settles nothing. The round reads no new file, and was not timed.
 
+### On a quiet machine: a quarter, and not 15%
+
+Three voters have four cores each, and nine clients send batches of 20,000 rows with no ids, six in seven within the bank. Builds alternate, three runs each. Rates are in million rows a second.
+
+| Rows | 0.6 | b323bc42 | CPU s, 0.6 and now |
+|---|---|---|---|
+| Day only | 2.31, 2.57, 2.63 | 2.47, 2.37, 2.51 | 48, 51 |
+| **With times** | 2.58, 2.56, 2.47 | **1.89, 1.84, 2.03** | 49, 74 |
+| With times, all voters on the same four cores | 1.33, 1.37, 1.36 | 0.80, 0.91, 0.94 | 41, 61 |
+
+By the threads' own clocks, on a busy machine, a load that cost 0.6 82 CPU s cost 36 more: merging 12, saving 10, the collector 4, and 3 or 4 each for applying, checkpoints and the compiler.
+
+**A faster sort was a wrong guess** (211520c6, since removed). It sorted one word a record, merged a stretch at a time, and let 64 files gather under a load. Alone, a record then cost 31, 91 and 99 ns to add, save and merge, against 29, 91 and 116.
+The load still lost 16, 21 and 29%. Both sorts wait for memory, which a profile of Java's frames had shown as computing.
+
+To lose only a tenth, a load could sort nothing. Its rows would then be found by scanning until it had ended, and a load that went on would be as slow as now. That was not built: the full size's feed is under a hundredth of this rate.
+
 ## Look-ups
 
 14 million timed rows over 14 days, a quarter of them to one merchant, with warm files. Milliseconds, median and 99th percentile:

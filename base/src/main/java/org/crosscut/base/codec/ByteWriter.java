@@ -35,13 +35,9 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeLong(long value) {
-    return writeLowBytes(value, Long.BYTES);
-  }
-
-  public ByteWriter writeLowBytes(long value, int bytes) {
     makeRoom(Long.BYTES);
     Packed.LONGS.set(buffer, size, value);
-    size += bytes;
+    size += Long.BYTES;
     return this;
   }
 

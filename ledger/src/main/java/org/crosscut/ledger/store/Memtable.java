@@ -98,7 +98,7 @@ final class Memtable {
   }
 
   /** Radix sort by key, lowest byte first, skipping bits that no key uses. */
-  private static long[] sort(long[] unsorted, long[] room, int used) {
+  static long[] sort(long[] unsorted, long[] room, int used) {
     long unsortedBits = 0;
     for (int at = 0; at < used; at += LONGS_A_ROW) {
       unsortedBits |= unsorted[at];

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
@@ -81,15 +80,7 @@ final class RecordFile {
     return size;
   }
 
-  /** Those of its blocks, once it is saved. */
-  LongStream firstKeys() {
-    return Arrays.stream(firstKeys);
-  }
-
-  boolean isSaved() {
-    return unsaved == null;
-  }
-
+  /** None until it is saved. */
   long fileBytes() {
     return file.toFile().length();
   }
@@ -157,8 +148,9 @@ final class RecordFile {
       if (isCancelled.getAsBoolean()) throw new CancellationException();
       firstKeys.add(records.key);
       for (long last = records.key; more && block.size() < BLOCK_BYTES; more = records.next()) {
-        block.writeVarLong(records.key - last).writeLowBytes(records.note, NOTE_BYTES);
-        block.writeSignedVarLong(records.value);
+        block.writeVarLong(records.key - last).writeInt((int) records.note);
+        block.writeByte((int) (records.note >>> 32)).writeByte((int) (records.note >>> 40));
+        block.writeByte((int) (records.note >>> 48)).writeSignedVarLong(records.value);
         last = records.key;
         count++;
       }

@@ -42,12 +42,6 @@ public final class RecordStore implements AutoCloseable {
   /** Files of so many are not merged again, which bounds the disk that a merge needs. */
   private static final long LARGE_FILE = 1 << 25;
 
-  /** Under a load, merges wait for so many files, so that a record is written less often. */
-  private static final int MOST_FILES = 64;
-
-  /** Tables that fill faster than this are a load. */
-  private static final long LOAD_NANOS = 2_000_000_000L;
-
   private final Scratch scratch;
   private final int tableRecords;
   private final Queue<RecordFile> unsaved = new ConcurrentLinkedQueue<>();
@@ -59,13 +53,7 @@ public final class RecordStore implements AutoCloseable {
   private final Int2ObjectMap<RecordTable> tables = new Int2ObjectOpenHashMap<>();
   private int unsealed;
   private int lastShelf = -1;
-  private RecordTable lastTable = new RecordTable(0);
-
-  /** The records of the last table that was sealed for want of room, until a new one is made. */
-  private int expected;
-
-  private long lastFullNanos = System.nanoTime() - LOAD_NANOS;
-  private volatile long loadEndsNanos = System.nanoTime();
+  private RecordTable lastTable = new RecordTable();
 
   // Guarded by this, which is never held during I/O.
   private final Map<Integer, List<RecordFile>> shelves = new TreeMap<>();
@@ -78,18 +66,12 @@ public final class RecordStore implements AutoCloseable {
 
   public void add(int shelf, long key, long note, long value) {
     if (shelf != lastShelf) {
-      lastTable = tables.computeIfAbsent(shelf, _ -> new RecordTable(expected));
-      expected = 0;
+      lastTable = tables.computeIfAbsent(shelf, _ -> new RecordTable());
       lastShelf = shelf;
     }
     lastTable.add(key, note, value);
     if (++unsealed >= tableRecords) {
-      long now = System.nanoTime();
-      if (now - lastFullNanos < LOAD_NANOS) loadEndsNanos = now + LOAD_NANOS;
-      lastFullNanos = now;
-      int fullest = Collections.max(tables.keySet(), Comparator.comparingInt(this::recordsOn));
-      expected = fullest == shelf ? recordsOn(shelf) : 0;
-      seal(fullest);
+      seal(Collections.max(tables.keySet(), Comparator.comparingInt(this::recordsOn)));
     }
   }
 
@@ -138,7 +120,7 @@ public final class RecordStore implements AutoCloseable {
     }
 
     private void copyIfFew(int shelf) {
-      RecordTable copy = new RecordTable(0);
+      RecordTable copy = new RecordTable();
       for (Records all = read(shelf, first, end); all.next(); ) {
         if (copy.size() == FEW) return;
         copy.add(all.key, all.note, all.value);
@@ -219,7 +201,7 @@ public final class RecordStore implements AutoCloseable {
 
   private RecordTable take(int shelf) {
     lastShelf = -1;
-    lastTable = new RecordTable(0);
+    lastTable = new RecordTable();
     unsealed -= recordsOn(shelf);
     return tables.remove(shelf);
   }
@@ -253,7 +235,7 @@ public final class RecordStore implements AutoCloseable {
       List<RecordFile> inputs = fullTier(shelf.getValue());
       if (!inputs.isEmpty()
           && scratch.hasRoomFor(inputs.stream().mapToLong(RecordFile::fileBytes).sum())) {
-        Records all = new RecordMerge(inputs);
+        Records all = Records.merge(inputs.stream().map(in -> in.read(0, Records.END)).toList());
         replace(shelf.getKey(), inputs, RecordFile.write(all, scratch, () -> closed));
         return true;
       }
@@ -261,23 +243,16 @@ public final class RecordStore implements AutoCloseable {
     return false;
   }
 
-  private List<RecordFile> fullTier(List<RecordFile> files) {
-    int least = System.nanoTime() - loadEndsNanos < 0 ? MOST_FILES : MergePolicy.SEGMENTS_PER_TIER;
+  private static List<RecordFile> fullTier(List<RecordFile> files) {
     return files.stream()
-        .filter(file -> file.size() < LARGE_FILE && file.isSaved())
+        .filter(file -> file.size() < LARGE_FILE && file.fileBytes() > 0)
         .collect(groupingBy(RecordStore::tier, TreeMap::new, toList()))
         .values()
         .stream()
-        .filter(tier -> tier.size() >= least)
+        .filter(tier -> tier.size() >= MergePolicy.SEGMENTS_PER_TIER)
         .findFirst()
-        .map(tier -> tier.subList(0, mostToMerge(tier)))
+        .map(tier -> tier.subList(0, Math.min(tier.size(), 2 * MergePolicy.SEGMENTS_PER_TIER)))
         .orElse(List.of());
-  }
-
-  private static int mostToMerge(List<RecordFile> tier) {
-    long largest = tier.stream().mapToLong(RecordFile::size).max().orElseThrow();
-    long fitting = MergePolicy.SEGMENTS_PER_TIER * LARGE_FILE / Math.max(1, largest);
-    return (int) Math.min(fitting, Math.min(tier.size(), MOST_FILES));
   }
 
   private static int tier(RecordFile file) {

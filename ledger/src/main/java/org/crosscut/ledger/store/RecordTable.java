@@ -1,6 +1,8 @@
 package org.crosscut.ledger.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The newest {@link Records}, in the order in which they came. Adding one is three stores in a row,
@@ -8,140 +10,111 @@ import java.util.Arrays;
  */
 final class RecordTable {
   private static final int LONGS = 3;
+  private static final int FIRST_CHUNK_LONGS = 8 * LONGS;
+  private static final int MOST_CHUNK_LONGS = 2048 * LONGS;
 
-  /** A key's bits below its highest 32. Few records differ only in those. */
-  private static final int LOW_BITS = Records.KEY_BITS - Integer.SIZE;
+  /** They are sorted in parts, by their keys' highest byte, each inside the nearest cache. */
+  private static final int PARTS = 1 << Byte.SIZE;
 
-  private static final int DIGIT_BITS = 9;
-  private static final int DIGITS = 1 << DIGIT_BITS;
-  private static final int FETCHED = 256;
+  private static final int SHIFT = Records.KEY_BITS - Byte.SIZE;
 
-  private long[] longs;
+  /** All but the last are full. */
+  private final List<long[]> chunks = new ArrayList<>();
+
+  private long[] last = {};
   private int used;
-
-  RecordTable(int expected) {
-    longs = new long[expected * LONGS];
-  }
+  private int size;
 
   void add(long key, long note, long value) {
-    if (used == longs.length) longs = Arrays.copyOf(longs, 2 * used + 8 * LONGS);
-    longs[used] = key;
-    longs[used + 1] = note;
-    longs[used + 2] = value;
+    if (used == last.length) {
+      last = new long[Math.clamp(2L * used, FIRST_CHUNK_LONGS, MOST_CHUNK_LONGS)];
+      chunks.add(last);
+      used = 0;
+    }
+    last[used] = key;
+    last[used + 1] = note;
+    last[used + 2] = value;
     used += LONGS;
+    size++;
   }
 
   int size() {
-    return used / LONGS;
-  }
-
-  /** Only for a table that was never frozen, and whose cursors are done with. */
-  void clear() {
-    used = 0;
+    return size;
   }
 
   /** Those so far, for another thread to read while more are added. */
   RecordTable frozen() {
-    RecordTable frozen = new RecordTable(0);
-    frozen.longs = longs;
+    RecordTable frozen = new RecordTable();
+    frozen.chunks.addAll(chunks);
+    frozen.last = last;
     frozen.used = used;
+    frozen.size = size;
     return frozen;
+  }
+
+  private int usedIn(long[] chunk) {
+    return chunk == last ? used : chunk.length;
   }
 
   /** A table of the keys from {@code from} up to {@code to}. */
   RecordTable copy(long from, long to) {
-    RecordTable copy = new RecordTable(0);
-    for (int at = 0; at < used; at += LONGS) {
-      if (Long.compareUnsigned(longs[at] - from, to - from) < 0) {
-        copy.add(longs[at], longs[at + 1], longs[at + 2]);
+    RecordTable copy = new RecordTable();
+    for (long[] chunk : chunks) {
+      for (int at = 0, end = usedIn(chunk); at < end; at += LONGS) {
+        if (Long.compareUnsigned(chunk[at] - from, to - from) < 0) {
+          copy.add(chunk[at], chunk[at + 1], chunk[at + 2]);
+        }
       }
     }
     return copy;
   }
 
+  private long[][] parts() {
+    int[] next = new int[PARTS];
+    for (long[] chunk : chunks) {
+      for (int at = 0, end = usedIn(chunk); at < end; at += LONGS) {
+        next[(int) (chunk[at] >>> SHIFT)] += LONGS;
+      }
+    }
+    long[][] parts = new long[PARTS][];
+    Arrays.setAll(parts, part -> new long[next[part]]);
+    Arrays.fill(next, 0);
+    for (long[] chunk : chunks) {
+      for (int at = 0, end = usedIn(chunk); at < end; at += LONGS) {
+        int part = (int) (chunk[at] >>> SHIFT);
+        long[] into = parts[part];
+        into[next[part]] = chunk[at] & (1L << SHIFT) - 1;
+        into[next[part] + 1] = chunk[at + 1];
+        into[next[part] + 2] = chunk[at + 2];
+        next[part] += LONGS;
+      }
+    }
+    return parts;
+  }
+
   Records sorted() {
-    long[] order = byHighBits();
-    sortTies(order);
-    long[] rows = longs;
+    long[][] parts = parts();
+    long[] spare = new long[Arrays.stream(parts).mapToInt(part -> part.length).max().orElseThrow()];
     return new Records() {
-      private final long[] fetched = new long[Math.min(order.length, FETCHED) * LONGS];
-      private int next;
+      private long[] rows = spare;
+      private int part = -1;
+      private int at;
+      private int end;
 
       @Override
       public boolean next() {
-        if (next == order.length) return false;
-        if (next % FETCHED == 0) fetch(rows, order, next, fetched);
-        int at = next++ % FETCHED * LONGS;
-        key = fetched[at];
-        note = fetched[at + 1];
-        value = fetched[at + 2];
+        while (at == end) {
+          if (part == PARTS - 1) return false;
+          end = parts[++part].length;
+          at = 0;
+          rows = Memtable.sort(parts[part], spare, end);
+        }
+        key = (long) part << SHIFT | rows[at];
+        note = rows[at + 1];
+        value = rows[at + 2];
+        at += LONGS;
         return true;
       }
     };
-  }
-
-  /** In a loop of its own, so that the misses of the cache overlap. */
-  private static void fetch(long[] rows, long[] order, int first, long[] into) {
-    for (int i = 0, count = Math.min(FETCHED, order.length - first); i < count; i++) {
-      int at = (int) order[first + i];
-      into[i * LONGS] = rows[at];
-      into[i * LONGS + 1] = rows[at + 1];
-      into[i * LONGS + 2] = rows[at + 2];
-    }
-  }
-
-  /** For each record a word of its key's high bits and its place, by radix sort. */
-  private long[] byHighBits() {
-    long[] words = new long[size()];
-    long differing = 0;
-    for (int i = 0; i < words.length; i++) {
-      words[i] = longs[i * LONGS] >>> LOW_BITS << Integer.SIZE | i * LONGS;
-      differing |= longs[i * LONGS] ^ longs[0];
-    }
-    long[] spare = new long[words.length];
-    for (long left = differing >>> LOW_BITS << Integer.SIZE; left != 0; ) {
-      int shift = Long.numberOfTrailingZeros(left);
-      left &= ~((DIGITS - 1L) << shift);
-      distribute(words, spare, shift);
-      long[] filled = spare;
-      spare = words;
-      words = filled;
-    }
-    return words;
-  }
-
-  private static void distribute(long[] from, long[] to, int shift) {
-    int[] next = new int[DIGITS + 1];
-    for (long word : from) next[((int) (word >>> shift) & DIGITS - 1) + 1]++;
-    for (int digit = 1; digit < DIGITS; digit++) next[digit] += next[digit - 1];
-    for (long word : from) to[next[(int) (word >>> shift) & DIGITS - 1]++] = word;
-  }
-
-  /** Records mostly come in the order of their low bits, so this seldom has work. */
-  private void sortTies(long[] order) {
-    long last = 0;
-    for (int i = 0; i < order.length; i++) {
-      long key = longs[(int) order[i]];
-      if (key < last) {
-        i = sortTie(order, i) - 1;
-        key = longs[(int) order[i]];
-      }
-      last = key;
-    }
-  }
-
-  /** Sorts the words whose high bits are those of one, and returns where they end. */
-  private int sortTie(long[] order, int one) {
-    long high = order[one] >>> Integer.SIZE;
-    int from = one;
-    while (from > 0 && order[from - 1] >>> Integer.SIZE == high) from--;
-    int to = from;
-    for (; to < order.length && order[to] >>> Integer.SIZE == high; to++) {
-      int at = (int) order[to];
-      order[to] = (longs[at] & (1 << LOW_BITS) - 1) << Integer.SIZE | at;
-    }
-    Arrays.sort(order, from, to);
-    for (int i = from; i < to; i++) order[i] = high << Integer.SIZE | (int) order[i];
-    return to;
   }
 }
