@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -17,7 +16,6 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.protocol.Json;
-import org.crosscut.protocol.groups.LotPage;
 import org.crosscut.protocol.groups.Lots;
 import org.crosscut.protocol.groups.Preface;
 
@@ -84,8 +82,7 @@ public record Filing(String table, List<String> rowMaps, Map<String, String> pat
       int[] byRow = new int[labels.size()];
       List<int[]> bucketSizes =
           Parallel.map(rowMaps.size(), part -> noteSections(labels, part, preface.lots(), byRow));
-      byte[] glimpse = new byte[preface.groups()];
-      sectionsToGroups(preface, byRow, glimpse);
+      byte[] glimpse = preface.assign(byRow, lot -> read(Haul.fileOf(Path.of(folder), 1 + lot)));
       Parallel.forEach(
           rowMaps.size(),
           part -> {
@@ -111,38 +108,5 @@ public record Filing(String table, List<String> rowMaps, Map<String, String> pat
       for (int cluster : clusters) byRow[rows[place++]] = lots.sectionOf(cluster);
     }
     return sizes;
-  }
-
-  private void sectionsToGroups(Preface preface, int[] byRow, byte[] glimpse) {
-    Lots lots = preface.lots();
-    int[] rows = new int[lots.sections()];
-    for (int section : byRow) rows[section]++;
-    int[][] groups = new int[lots.sections()][];
-    Parallel.forEach(lots.count(), lot -> readPage(preface, lot, rows, groups, glimpse));
-    int[] next = new int[lots.sections()];
-    for (int row = 0; row < byRow.length; row++)
-      byRow[row] = groups[byRow[row]][next[byRow[row]]++];
-  }
-
-  /** {@code rows} and {@code groups} are by section. */
-  private void readPage(Preface preface, int lot, int[] rows, int[][] groups, byte[] glimpse) {
-    int step = preface.lots().count();
-    int[] own =
-        IntStream.range(0, preface.lots().sectionsIn(lot))
-            .map(place -> rows[lot + place * step])
-            .toArray();
-    LotPage page = LotPage.decode(read(Haul.fileOf(Path.of(folder), 1 + lot)), own);
-    int[] group = page.group();
-    int spanning = preface.firsts()[0];
-    for (int i = 0; i < group.length; i++) {
-      int told = group[i];
-      if (told == LotPage.NONE) continue;
-      if (told >= spanning) group[i] += preface.firsts()[lot] - spanning;
-      glimpse[group[i]] = page.glimpse()[told];
-    }
-    for (int place = 0; place < own.length; place++) {
-      groups[lot + place * step] =
-          Arrays.copyOfRange(group, page.ends()[place] - own[place], page.ends()[place]);
-    }
   }
 }

@@ -1,8 +1,11 @@
 package org.crosscut.hub.groups;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.protocol.groups.ListedGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the accounts that carry a group's large payments. The grain cuts a long chain into pieces,
@@ -10,7 +13,10 @@ import org.crosscut.protocol.groups.ListedGroup;
  */
 final class Cores {
   /** Of an ordinary member's money inside, what an account must have to stay or to join. */
-  private static final double LEAST_PART = 0.3;
+  private static final double[] LEAST_PARTS = {0.3, 0.3, 0.55};
+
+  /** A weaker core is not worth a closer look. */
+  private static final double PROMISING = 0.05;
 
   /** Of its own money, what it must have inside to join. */
   private static final double LEAST_SHARE = 0.15;
@@ -18,7 +24,7 @@ final class Cores {
   /** Members with less than an ordinary one carry this share of the money inside. */
   private static final double LESSER = 0.25;
 
-  private static final int MOST_GROWTH = 8;
+  private static final int MOST_GROWTH = 96;
 
   private final Lot lot;
 
@@ -29,7 +35,7 @@ final class Cores {
   private final float[] tie;
 
   private final IntArrayList tied = new IntArrayList();
-  private int stamp;
+  private int stamp = 1;
 
   Cores(Lot lot) {
     this.lot = lot;
@@ -37,14 +43,25 @@ final class Cores {
     this.tie = new float[lot.size()];
   }
 
-  /** The group itself, if its payments are no larger than those around it. */
-  Portrait of(Portrait group) {
-    stamp++;
-    for (int v : group.members) enter(v);
-    float least = (float) (LEAST_PART * ordinary(group.members));
+  /** The cores that some accounts lead to, each from the one before. */
+  List<Portrait> around(int[] seed) {
+    List<Portrait> found = new ArrayList<>();
+    for (double leastPart : LEAST_PARTS) {
+      Portrait core = core(found.isEmpty() ? seed : found.getLast().members, leastPart);
+      if (core == null) break;
+      found.add(core);
+      if (Ranking.strength(core) < PROMISING) break;
+    }
+    return found;
+  }
+
+  /** Null if their payments are no larger than those around them. */
+  private @Nullable Portrait core(int[] members, double leastPart) {
+    for (int v : members) enter(v);
+    float least = (float) (leastPart * ordinary(members));
     IntArrayList core = new IntArrayList();
-    int most = Math.min(ListedGroup.MOST_ACCOUNTS, MOST_GROWTH * group.members.length);
-    for (int v : group.members) {
+    int most = Math.min(ListedGroup.MOST_ACCOUNTS, MOST_GROWTH + members.length);
+    for (int v : members) {
       if (tie[v] >= least) core.add(v);
     }
     clear();
@@ -62,7 +79,7 @@ final class Cores {
       }
     }
     boolean fits = core.size() >= ListedGroup.FEWEST_ACCOUNTS && core.size() <= most;
-    Portrait found = fits ? new Portrait(lot, mark, core.toIntArray()) : group;
+    Portrait found = fits ? new Portrait(lot, mark, core.toIntArray()) : null;
     clear();
     return found;
   }

@@ -20,6 +20,12 @@ final class Findings {
   /** The strength of the j-th group of a kind is halved once j is this share of the list. */
   private static final double CROWD = 0.25;
 
+  /** The share of an account's money that makes a payment between banks large. */
+  private static final float LARGE = 0.35f;
+
+  /** The same at its other end. It bounds how often a merchant's row is read. */
+  private static final float LARGE_TO_A_CENTRE = 0.03f;
+
   private static final double LEAST_SCORE = 1.0 / GroupList.SCORE_STEPS;
 
   /** {@code score} is 0 unless it may be listed. */
@@ -41,14 +47,7 @@ final class Findings {
   static List<Found> in(Lot lot, double places, int most) {
     int[] group = lot.group(_ -> true);
     List<Portrait> all = portraits(lot, group);
-    Cores cores = new Cores(lot);
-    List<Found> seeds =
-        all.stream()
-            .filter(seen -> seen.kept >= LEAST_KEPT_BY_A_SEED && seen.banks > 1)
-            .map(seen -> stronger(seen, cores.of(seen)))
-            .sorted(Comparator.comparingDouble(each -> -each.score))
-            .toList();
-    List<Found> found = new ArrayList<>(best(seeds, places, most));
+    List<Found> found = new ArrayList<>(best(candidates(lot, group, all), places, most));
     BitSet taken = new BitSet();
     BitSet broken = new BitSet();
     for (Found each : found) {
@@ -65,10 +64,30 @@ final class Findings {
     return found;
   }
 
-  private static Found stronger(Portrait group, Portrait core) {
-    Found whole = new Found(group, Ranking.strength(group));
-    Found part = new Found(core, Ranking.strength(core));
-    return part.score > whole.score ? part : whole;
+  /** The groups, their cores, and the cores around large payments between groups. */
+  private static List<Found> candidates(Lot lot, int[] group, List<Portrait> all) {
+    Cores cores = new Cores(lot);
+    List<Portrait> seen = new ArrayList<>();
+    for (Portrait each : all) {
+      Halt.check();
+      if (each.kept < LEAST_KEPT_BY_A_SEED || each.banks == 1) continue;
+      seen.add(each);
+      seen.addAll(cores.around(each.members));
+    }
+    for (int v = 0; v < lot.size(); v++) {
+      Halt.check();
+      for (int e = lot.start[v]; e < lot.start[v + 1]; e++) {
+        if (lot.money[e] < LARGE * lot.total[v] || lot.way[e] == Lot.UNKNOWN) continue;
+        int other = lot.target[e];
+        if (lot.money[e] < LARGE_TO_A_CENTRE * lot.total[other]) continue;
+        if (group[other] != group[v] || group[v] == Grouping.NONE) seen.addAll(cores.around(new int[] {v, other}));
+      }
+    }
+    return seen.stream()
+        .map(each -> new Found(each, Ranking.strength(each)))
+        .filter(each -> each.score >= LEAST_SCORE)
+        .sorted(Comparator.comparingDouble(each -> -each.score))
+        .toList();
   }
 
   /** No two share an account. Whatever is common tonight, such as households, counts for less. */

@@ -30,12 +30,11 @@ final class Lot {
   /** An edge with less of its two ends' money together decides no group. */
   private static final float LEAST_SHARE = 0.003f;
 
-  // By vertex. Its total and neighbours include those outside the lot.
+  // By vertex. Its total includes money that leaves the lot.
   final int[] id;
   final int[] cluster;
   final int[] bank;
   final float[] total;
-  final int[] neighbours;
   final int[] start;
 
   // By entry.
@@ -57,7 +56,6 @@ final class Lot {
     cluster = new int[n];
     bank = new int[n];
     total = new float[n];
-    neighbours = new int[n];
     Int2IntMap vertexOfId = new Int2IntOpenHashMap(n);
     vertexOfId.defaultReturnValue(-1);
     for (int row = 0, last = 0; row < n; row++) {
@@ -66,7 +64,6 @@ final class Lot {
       cluster[v] = read.clusters.getInt(row);
       bank[v] = last = banks.owner(id[v], last);
       total[v] = isApart.test(id[v]) ? 0 : read.totals.getFloat(row);
-      neighbours[v] = read.neighbours.getInt(row);
       if (total[v] > 0) vertexOfId.put(id[v], v);
     }
     Halt.check();
@@ -152,7 +149,6 @@ final class Lot {
     final IntArrayList ids = new IntArrayList();
     final IntArrayList clusters = new IntArrayList();
     final FloatArrayList totals = new FloatArrayList();
-    final IntArrayList neighbours = new IntArrayList();
     final IntArrayList ends = new IntArrayList();
     final IntArrayList others = new IntArrayList();
 
@@ -168,7 +164,6 @@ final class Lot {
         clusters.add(in.readVarInt());
         float sum = Stripes.total(in.readVarInt());
         totals.add(sum);
-        neighbours.add(in.readVarInt());
         int totalStep = sum > 0 ? WeightCode.step(sum) : 0;
         for (int left = in.readVarInt(), other = own; left > 0; left--) {
           other += (int) in.readSignedVarLong();

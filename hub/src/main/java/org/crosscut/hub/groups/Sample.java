@@ -13,10 +13,14 @@ import org.crosscut.protocol.groups.Lots;
  *
  * @param label by slot, the final one
  * @param ids by label, its cluster
- * @param banks the vertices of each
+ 
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Sample(Graph graph, int[] label, int[] ids, int k, Partition banks) {
+public record Sample(Graph graph, int[] label, int[] ids, Head head) {
+  /** {@code banks} has the vertices of each. */
+  public Sample(Graph graph, int[] label, int[] ids, int k, Partition banks) {
+    this(graph, label, ids, new Head(Lots.of(k, banks.total()), banks.starts()));
+  }
   /** What every lot's work needs to know. */
   @SuppressWarnings("ArrayRecordComponent")
   record Head(Lots lots, int[] bankStarts) {
@@ -36,9 +40,7 @@ public record Sample(Graph graph, int[] label, int[] ids, int k, Partition banks
     return Long.parseLong(name.substring(0, name.indexOf('-')));
   }
 
-  Head head() {
-    return new Head(Lots.of(k, banks.total()), banks.starts());
-  }
+  
 
   /** Gives each of its files to {@code store}, from several threads. */
   void write(BiConsumer<String, byte[]> store) {

@@ -21,7 +21,7 @@ import org.crosscut.protocol.groups.Lots;
  *
  * <pre>
  * Part = Row*
- * Row  = gap:varint cluster:varint total:varint neighbours:varint count:varint Edge{count}
+ * Row  = gap:varint cluster:varint total:varint count:varint Edge{count}
  * Edge = gap:zigzag (drop:way:2):varint
  * </pre>
  *
@@ -67,6 +67,10 @@ final class Stripes {
     this.graph = sample.graph();
     this.lots = sample.head().lots();
     this.lotOfLabel = Arrays.stream(sample.ids()).map(lots::lotOf).toArray();
+  }
+
+  static int code(float total) {
+    return Float.floatToRawIntBits(Math.min(total, Float.MAX_VALUE / 2)) + (1 << 15) >>> Short.SIZE;
   }
 
   static float total(int code) {
@@ -145,10 +149,10 @@ final class Stripes {
         leaving += lotOfEntry[e] == lot ? 0 : weight[e];
       }
       int id = graph.first() + v;
-      write(v, total, to - from, choose(v, from, end, lot), received, begin(lot, id));
+      write(v, total, choose(v, from, end, lot), received, begin(lot, id));
       if (leaving > LEAST_TORN * total) {
         ByteWriter row = new ByteWriter();
-        write(v, total, to - from, choose(v, from, end, -1), received, row);
+        write(v, total, choose(v, from, end, -1), received, row);
         torn.add(new Torn(id, leaving / total, row.toArray()));
       }
     }
@@ -169,10 +173,9 @@ final class Stripes {
     }
 
     private void write(
-        int v, float total, int neighbours, int count, float[] received, ByteWriter out) {
-      int code =
-          Float.floatToRawIntBits(Math.min(total, Float.MAX_VALUE / 2)) + (1 << 15) >>> Short.SIZE;
-      out.writeVarInt(sample.ids()[sample.label()[v]]).writeVarInt(code).writeVarInt(neighbours);
+        int v, float total, int count, float[] received, ByteWriter out) {
+      int code = code(total);
+      out.writeVarInt(sample.ids()[sample.label()[v]]).writeVarInt(code);
       out.writeVarInt(code == 0 ? 0 : count);
       if (code == 0) return;
       int totalStep = WeightCode.step(total(code));

@@ -56,7 +56,7 @@ public record LotPage(int[] firsts, int[] ends, int[] group, byte[] glimpse) {
   }
 
   /** {@code rows} is what the bank counts in each of the lot's sections. */
-  public static LotPage decode(byte[] sealed, int[] rows) {
+  static LotPage decode(byte[] sealed, int[] rows) {
     ByteReader bytes = Envelope.read(FORMAT, 1, sealed);
     int[] firsts = bytes.readInts();
     int[] ends = bytes.readInts();
