@@ -16,8 +16,8 @@ public final class Grouping {
 
   private static final int PASSES = 2;
 
-  /** A tier is the last if it has this share of the nodes of the one before. */
-  private static final double SETTLED = 0.97;
+  /** A tier is the last if its nodes make at least this share as many groups. */
+  private static final double SETTLED = 0.95;
 
   private Grouping() {}
 
@@ -30,19 +30,18 @@ public final class Grouping {
   public static int[] of(int[] start, int[] target, float[] share, int fewest, int most) {
     Tier accounts = Tier.ofAccounts(start, target, share, most);
     int[] label = IntStream.range(0, accounts.nodes()).toArray();
-    Tier top = accounts;
     for (int pass = 0; pass < PASSES; pass++) {
       accounts.move(label);
-      top = accounts.contract(label);
-      for (int before = Integer.MAX_VALUE; top.nodes() < SETTLED * before; ) {
-        before = top.nodes();
-        int[] joined = IntStream.range(0, before).toArray();
+      for (Tier top = accounts.contract(label); ; ) {
+        int[] joined = IntStream.range(0, top.nodes()).toArray();
         top.move(joined);
-        top = top.contract(joined);
+        boolean isLast = Tier.renumber(joined) >= SETTLED * top.nodes();
+        if (isLast && pass == PASSES - 1) top.absorb(joined, fewest);
         follow(label, joined);
+        if (isLast) break;
+        top = top.contract(joined);
       }
     }
-    follow(label, top.absorb(fewest));
     return label;
   }
 

@@ -9,6 +9,9 @@ final class Tier {
   private static final double REACH = 1 << 18;
   private static final int MOST_SWEEPS = 6;
 
+  /** A sweep that moves this share of the nodes is the last. */
+  private static final double FEW_MOVES = 0.02;
+
   /** The standard errors by which the tie of two sets is discounted. One edge has a whole one. */
   private static final float DOUBT = 0.8f;
 
@@ -98,15 +101,14 @@ final class Tier {
       kept[label[v]] += inside[v] + sum / 2;
     }
     boolean[] rests = new boolean[nodes()];
-    boolean moved = true;
-    for (int sweep = 0; sweep < MOST_SWEEPS && moved; sweep++) {
+    for (int sweep = 0, moved = nodes(); sweep < MOST_SWEEPS && moved > FEW_MOVES * nodes(); sweep++) {
       Halt.check();
-      moved = false;
+      moved = 0;
       for (int v = 0; v < nodes(); v++) {
         if (rests[v]) continue;
         rests[v] = true;
         if (!moveNode(v, label, accounts, kept)) continue;
-        moved = true;
+        moved++;
         for (int e = start[v]; e < start[v + 1]; e++)
           rests[target[e]] &= label[target[e]] == label[v];
       }
@@ -122,7 +124,8 @@ final class Tier {
     float most = gain(v, tie[old], accounts[old], kept[old]) + LEAST_GAIN;
     for (int i = 0; i < count; i++) {
       int group = tied[i];
-      if (accounts[group] + size[v] >= bits.length) continue;
+      // The bound spares most ties two misses of the cache.
+      if ((tie[group] + inside[v]) * bits[size[v]] <= most || accounts[group] + size[v] >= bits.length) continue;
       float gain = gain(v, tie[group], accounts[group], kept[group]);
       if (gain > most) {
         most = gain;
@@ -189,7 +192,7 @@ final class Tier {
   /**
    * In the order of their first nodes, which keeps neighbours close. Returns how many there are.
    */
-  private static int renumber(int[] label) {
+  static int renumber(int[] label) {
     int[] plusOne = new int[label.length];
     int groups = 0;
     for (int v = 0; v < label.length; v++) {
@@ -200,26 +203,27 @@ final class Tier {
     return groups;
   }
 
-  /** By node, its group once each that is too small has joined its closest neighbour with room. */
-  int[] absorb(int fewest) {
-    int[] label = IntStream.range(0, nodes()).toArray();
-    int[] accounts = size.clone();
+  /** Each node of a group that is too small joins its closest neighbour with room, or gets none. */
+  void absorb(int[] label, int fewest) {
+    int[] accounts = new int[nodes()];
+    for (int v = 0; v < nodes(); v++) accounts[label[v]] += size[v];
     for (int v = 0; v < nodes(); v++) {
-      if (accounts[v] >= fewest || accounts[v] > size[v]) continue;
+      if (accounts[label[v]] >= fewest) continue;
       int count = addTies(v, label, 0, doubt());
+      int old = label[v];
       float most = LEAST_TIE;
       for (int i = 0; i < count; i++) {
-        if (tie[tied[i]] > most && accounts[tied[i]] + size[v] < bits.length) {
-          most = tie[tied[i]];
-          label[v] = tied[i];
+        int group = tied[i];
+        if (group != old && tie[group] > most && accounts[group] + size[v] < bits.length) {
+          most = tie[group];
+          label[v] = group;
         }
-        tie[tied[i]] = 0;
+        tie[group] = 0;
       }
-      accounts[v] -= size[v];
+      accounts[old] -= size[v];
       accounts[label[v]] += size[v];
     }
     Arrays.setAll(label, v -> accounts[label[v]] < fewest ? Grouping.NONE : label[v]);
     var _ = renumber(label);
-    return label;
   }
 }
