@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.lab.bench.BulkBench;
 import org.crosscut.lab.bench.FaultBench;
+import org.crosscut.lab.bench.GroupsBench;
 import org.crosscut.lab.bench.HubBench;
 import org.crosscut.lab.bench.NameBench;
 import org.crosscut.lab.bench.NightsBench;
@@ -44,6 +45,7 @@ final class BenchCommand extends Action {
     NAMES,
     HUB,
     TRACES,
+    GROUPS,
     FAULTS
   }
 
@@ -57,6 +59,7 @@ final class BenchCommand extends Action {
         "names: one voter's table of transaction ids, alone, as it grows.",
         "hub: the hub's round alone, in this process, on made-up uploads.",
         "traces: the alerts that reports of scams bring, and how soon.",
+        "groups: how many planted groups are found, and how many schemes listed.",
         "faults: what one killed, paused or slow node costs a round, under a live feed."
       })
   private Kind kind;
@@ -64,7 +67,8 @@ final class BenchCommand extends Action {
   @Option(
       names = "--accounts",
       paramLabel = "N",
-      description = "By default 3333333, with 15 transfers each. traces: 20000, with about 70.")
+      description =
+          "By default 3333333, with 15 transfers each. groups: 100000. traces: 20000, with about 70.")
   private @Nullable Integer wantedAccounts;
 
   @Option(names = "--k", description = "Clusters, planted and sought.")
@@ -91,7 +95,7 @@ final class BenchCommand extends Action {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "round, nights, traces: nodes at each site. hub: ranks.")
+      description = "round, nights, traces, groups: nodes at each site. hub: ranks.")
   private int nodesPerSite = 1;
 
   @Option(
@@ -126,12 +130,17 @@ final class BenchCommand extends Action {
   @Option(names = "--count", paramLabel = "N", description = "faults: how many, each in a round.")
   private int faults = 16;
 
+  @Option(names = "--crossing", description = "groups: 85%% of pairs cross banks, and not 15%%.")
+  private boolean crossing;
+
   @Override
   void run(Terminal terminal) throws IOException {
     long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
     terminal.print("seed: %d", chosen);
     int accounts =
-        Objects.requireNonNullElse(wantedAccounts, kind == Kind.TRACES ? 20_000 : 3_333_333);
+        Objects.requireNonNullElse(
+            wantedAccounts,
+            kind == Kind.TRACES ? 20_000 : kind == Kind.GROUPS ? 100_000 : 3_333_333);
     RoundRequest round = new RoundRequest(k, null, chosen, null);
     Duration phase = Duration.ofSeconds(phaseSeconds);
     try (Rig rig = new Rig(terminal, line -> terminal.print("%s", line))) {
@@ -172,6 +181,7 @@ final class BenchCommand extends Action {
                 new HubBench.Pace(uploadSeconds, staggerSeconds),
                 Objects.requireNonNullElse(nights, 1),
                 line -> terminal.print("%s", line));
+        case GROUPS -> GroupsBench.run(rig, accounts, crossing, chosen, nodesPerSite);
         case TRACES -> new TraceBench(rig, accounts, reports, chosen).run(cluster, nodesPerSite);
         case FAULTS -> new FaultBench(rig, accounts, k, chosen).run(faults);
         case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));

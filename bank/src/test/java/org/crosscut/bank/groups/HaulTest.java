@@ -25,7 +25,9 @@ class HaulTest {
   @Test
   void everyPartArrivesWholeThoughAnswersAreLostRepeatedAndLate() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
-    List<byte[]> parts = new ArrayList<>(List.of(new Preface(LOTS, new int[LOTS + 1], GroupList.ofBest(List.of(), 0)).encode()));
+    List<byte[]> parts =
+        new ArrayList<>(
+            List.of(new Preface(LOTS, new int[LOTS + 1], GroupList.ofBest(List.of(), 0)).encode()));
     while (parts.size() <= LOTS) {
       parts.add(new byte[random.nextInt(1, 3 * Slip.PIECE_BYTES)]);
       random.nextBytes(parts.getLast());
@@ -40,12 +42,16 @@ class HaulTest {
       if (underWay.isEmpty()) continue;
       Slip.Want want = underWay.remove(random.nextInt(underWay.size()));
       byte[] part = parts.get(want.part());
-      byte[] some = Arrays.copyOfRange(part, want.offset(), Math.min(part.length, want.offset() + Slip.PIECE_BYTES));
+      byte[] some =
+          Arrays.copyOfRange(
+              part, want.offset(), Math.min(part.length, want.offset() + Slip.PIECE_BYTES));
       for (int times = random.nextInt(3); times > 0; times--) {
-        haul.take((Slip.Piece) Slip.decode(new Slip.Piece(want, part.length, some).encode()), millis);
+        haul.take(
+            (Slip.Piece) Slip.decode(new Slip.Piece(want, part.length, some).encode()), millis);
       }
     }
-    for (int part = 0; part <= LOTS; part++) assertArrayEquals(parts.get(part), Files.readAllBytes(Haul.fileOf(folder, part)));
+    for (int part = 0; part <= LOTS; part++)
+      assertArrayEquals(parts.get(part), Files.readAllBytes(Haul.fileOf(folder, part)));
     assertEquals(parts.stream().mapToLong(part -> part.length).sum(), haul.bytes());
   }
 }

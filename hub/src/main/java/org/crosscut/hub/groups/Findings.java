@@ -80,7 +80,8 @@ final class Findings {
         if (lot.money[e] < LARGE * lot.total[v] || lot.way[e] == Lot.UNKNOWN) continue;
         int other = lot.target[e];
         if (lot.money[e] < LARGE_TO_A_CENTRE * lot.total[other]) continue;
-        if (group[other] != group[v] || group[v] == Grouping.NONE) seen.addAll(cores.around(new int[] {v, other}));
+        if (group[other] != group[v] || group[v] == Grouping.NONE)
+          seen.addAll(cores.around(new int[] {v, other}));
       }
     }
     return seen.stream()

@@ -84,7 +84,9 @@ record Piecework(Sample.Head head, int lot) {
 
   private List<byte[]> groupCommons(Lot commons) {
     List<Found> found =
-        find(commons).stream().filter(each -> each.seen().kept >= LEAST_KEPT_IN_COMMONS).toList();
+        find(commons).stream()
+            .filter(each -> each.seen().kept >= LEAST_KEPT_IN_COMMONS && each.seen().clusters > 1)
+            .toList();
     List<ByteWriter> taken =
         Stream.generate(() -> new ByteWriter().writeVarInt(found.size())).limit(lot).toList();
     for (int number = 0; number < found.size(); number++) {

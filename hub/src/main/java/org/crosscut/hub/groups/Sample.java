@@ -13,7 +13,6 @@ import org.crosscut.protocol.groups.Lots;
  *
  * @param label by slot, the final one
  * @param ids by label, its cluster
- 
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Sample(Graph graph, int[] label, int[] ids, Head head) {
@@ -21,6 +20,7 @@ public record Sample(Graph graph, int[] label, int[] ids, Head head) {
   public Sample(Graph graph, int[] label, int[] ids, int k, Partition banks) {
     this(graph, label, ids, new Head(Lots.of(k, banks.total()), banks.starts()));
   }
+
   /** What every lot's work needs to know. */
   @SuppressWarnings("ArrayRecordComponent")
   record Head(Lots lots, int[] bankStarts) {
@@ -39,8 +39,6 @@ public record Sample(Graph graph, int[] label, int[] ids, Head head) {
   static long roundOf(String name) {
     return Long.parseLong(name.substring(0, name.indexOf('-')));
   }
-
-  
 
   /** Gives each of its files to {@code store}, from several threads. */
   void write(BiConsumer<String, byte[]> store) {

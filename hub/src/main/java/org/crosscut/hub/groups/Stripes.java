@@ -17,7 +17,7 @@ import org.crosscut.protocol.groups.Lots;
 /**
  * Cuts a rank's rows into {@link Bundle}s with a part for each lot, which has the lot's accounts
  * and the edges between them. One more part, the <em>commons</em>, repeats the accounts whose money
- * most leaves their lot. An edge is in just one of its two rows.
+ * most leaves their cluster. An edge is in just one of its two rows.
  *
  * <pre>
  * Part = Row*
@@ -35,7 +35,9 @@ final class Stripes {
   private static final int ENTRIES_A_STRIPE = 1 << 21;
   private static final int ROWS_A_STRIPE = 1 << 18;
   private static final int ROWS_AT_ONCE = 64;
-  private static final float LEAST_TORN = 0.5f;
+
+  /** The share of money that must leave the cluster. One of a chain's two payments has more. */
+  private static final float LEAST_TORN = 0.3f;
 
   /** The commons hold about so many lots' accounts at most. They have few edges. */
   private static final int LOTS_IN_COMMONS = 4;
@@ -104,7 +106,7 @@ final class Stripes {
     private final List<Torn> torn = new ArrayList<>();
     private final Rows rows = graph.rows();
     private final int[] chosen = new int[LONGEST_ROW];
-    private int[] lotOfEntry = new int[0];
+    private int[] labelOfEntry = new int[0];
 
     byte[] write(Span span) {
       int end = span.end - graph.first();
@@ -129,28 +131,28 @@ final class Stripes {
       rows.read(from, to);
       int[] target = rows.target();
       int[] label = sample.label();
-      lotOfEntry = IntArrays.grow(lotOfEntry, rows.size(), 0);
+      labelOfEntry = IntArrays.grow(labelOfEntry, rows.size(), 0);
       // A short loop lets the cache's misses overlap.
-      for (int e = 0; e < rows.size(); e++) lotOfEntry[e] = label[target[e]];
-      for (int e = 0; e < rows.size(); e++) lotOfEntry[e] = lotOfLabel[lotOfEntry[e]];
+      for (int e = 0; e < rows.size(); e++) labelOfEntry[e] = label[target[e]];
       float[] received = rows.paid();
       for (int v = from; v < to; v++)
         add(v, rows.start()[v - from], rows.start()[v - from + 1], received);
     }
 
     private void add(int v, int from, int to, float[] received) {
-      int lot = lotOfLabel[sample.label()[v]];
+      int label = sample.label()[v];
+      int lot = lotOfLabel[label];
       float[] weight = rows.weight();
       int end = to - from > LONGEST_ROW ? from : to;
       float total = 0;
       float leaving = 0;
       for (int e = from; e < end; e++) {
         total += weight[e];
-        leaving += lotOfEntry[e] == lot ? 0 : weight[e];
+        leaving += labelOfEntry[e] == label ? 0 : weight[e];
       }
       int id = graph.first() + v;
       write(v, total, choose(v, from, end, lot), received, begin(lot, id));
-      if (leaving > LEAST_TORN * total) {
+      if (lots.count() > 1 && leaving > LEAST_TORN * total) {
         ByteWriter row = new ByteWriter();
         write(v, total, choose(v, from, end, -1), received, row);
         torn.add(new Torn(id, leaving / total, row.toArray()));
@@ -166,14 +168,13 @@ final class Stripes {
         // By order alone, the first rank would have twice its share of the work.
         boolean isTurned = (Float.floatToRawIntBits(weight[e]) & 1 << 23) != 0;
         chosen[count] = e;
-        boolean isWanted = (lot < 0 | lotOfEntry[e] == lot) & weight[e] > 0;
+        boolean isWanted = (lot < 0 | lotOfLabel[labelOfEntry[e]] == lot) & weight[e] > 0;
         count += isWanted & graph.precedes(v, target[e]) != isTurned ? 1 : 0;
       }
       return count;
     }
 
-    private void write(
-        int v, float total, int count, float[] received, ByteWriter out) {
+    private void write(int v, float total, int count, float[] received, ByteWriter out) {
       int code = code(total);
       out.writeVarInt(sample.ids()[sample.label()[v]]).writeVarInt(code);
       out.writeVarInt(code == 0 ? 0 : count);

@@ -15,6 +15,7 @@ import org.crosscut.base.Levels;
 import org.crosscut.base.Refusal;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Grouped;
+import org.crosscut.protocol.groups.Lots;
 import org.crosscut.site.engine.Rank;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +26,7 @@ public final class Workshop {
   private static final Logger LOG = LoggerFactory.getLogger(Workshop.class);
 
   /** A rank with no more entries stores them before it ends, while the banks add up their sums. */
-  private static final int FEW_ENTRIES = 1 << 22;
+  private static final int FEW_ENTRIES = 2 * Lots.ACCOUNTS_A_LOT;
 
   private static final int HEAP_A_BYTE_OF_ROWS = 24;
 

@@ -31,10 +31,12 @@ class FindingsTest {
   private static final int STAFF = 20;
 
   /** By payer, and then by payee. */
-  private final List<Map<Integer, Float>> paid = Stream.<Map<Integer, Float>>generate(TreeMap::new).limit(ACCOUNTS).toList();
+  private final List<Map<Integer, Float>> paid =
+      Stream.<Map<Integer, Float>>generate(TreeMap::new).limit(ACCOUNTS).toList();
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final int[] shuffled = IntArrays.shuffle(IntStream.range(0, ACCOUNTS).toArray(), new Random(1));
+  private final int[] shuffled =
+      IntArrays.shuffle(IntStream.range(0, ACCOUNTS).toArray(), new Random(1));
 
   @Test
   void eachSchemeIsListedWholeWithItsShape() {
@@ -47,16 +49,25 @@ class FindingsTest {
     planted.put(Shape.CHAIN, plant(2000, 24, i -> i == 0 ? new int[0] : new int[] {i - 1}, 1100));
     planted.put(Shape.CYCLE, plant(3000, 6, i -> new int[] {(i + 1) % 6}, 1100));
     planted.put(Shape.FAN_IN, plant(4000, 12, i -> new int[] {0}, 1600));
-    planted.put(Shape.LAYERS, plant(5000, 12, i -> i < 3 ? new int[0] : IntStream.range(0, 3).map(j -> i / 3 * 3 - 3 + j).toArray(), 480));
+    planted.put(
+        Shape.LAYERS,
+        plant(
+            5000,
+            12,
+            i -> i < 3 ? new int[0] : IntStream.range(0, 3).map(j -> i / 3 * 3 - 3 + j).toArray(),
+            480));
 
     Lot lot = lot();
     Map<Shape, Set<Integer>> first = new EnumMap<>(Shape.class);
     List<Findings.Found> found = Findings.in(lot, 400, 400);
     for (Findings.Found each : found.subList(0, planted.size())) {
-      first.put(each.seen().shape, Arrays.stream(each.seen().members).boxed().collect(Collectors.toSet()));
+      first.put(
+          each.seen().shape,
+          Arrays.stream(each.seen().members).boxed().collect(Collectors.toSet()));
     }
     assertEquals(planted, first);
-    int[] grouped = found.stream().flatMapToInt(each -> Arrays.stream(each.seen().members)).toArray();
+    int[] grouped =
+        found.stream().flatMapToInt(each -> Arrays.stream(each.seen().members)).toArray();
     assertEquals(grouped.length, Arrays.stream(grouped).distinct().count());
     assertTrue(grouped.length > 0.99 * ACCOUNTS, grouped.length + " have a group");
   }
@@ -64,13 +75,18 @@ class FindingsTest {
   private Set<Integer> plant(int first, int size, IntFunction<int[]> payees, float amount) {
     IntUnaryOperator account = place -> first + 9 * place;
     for (int place = 0; place < size; place++) {
-      for (int payee : payees.apply(place)) pay(account.applyAsInt(place), account.applyAsInt(payee), amount);
+      for (int payee : payees.apply(place))
+        pay(account.applyAsInt(place), account.applyAsInt(payee), amount);
     }
-    return IntStream.range(0, size).map(account).mapToObj(a -> shuffled[a]).collect(Collectors.toSet());
+    return IntStream.range(0, size)
+        .map(account)
+        .mapToObj(a -> shuffled[a])
+        .collect(Collectors.toSet());
   }
 
   private void pay(int payer, int payee, float amount) {
-    if (payer != payee) paid.get(shuffled[payer]).put(shuffled[payee], amount * random.nextFloat(0.8f, 1.25f));
+    if (payer != payee)
+      paid.get(shuffled[payer]).put(shuffled[payee], amount * random.nextFloat(0.8f, 1.25f));
   }
 
   /** In the format of {@link Stripes}, with each edge in its payer's row. */
@@ -85,7 +101,10 @@ class FindingsTest {
     ByteWriter out = new ByteWriter();
     for (int v = 0; v < ACCOUNTS; v++) {
       int code = Stripes.code(total[v]);
-      out.writeVarInt(Math.min(v, 1)).writeVarInt(0).writeVarInt(code).writeVarInt(paid.get(v).size());
+      out.writeVarInt(Math.min(v, 1))
+          .writeVarInt(0)
+          .writeVarInt(code)
+          .writeVarInt(paid.get(v).size());
       int last = v;
       for (var edge : paid.get(v).entrySet()) {
         int drop = WeightCode.step(Stripes.total(code)) - WeightCode.step(edge.getValue());

@@ -46,12 +46,20 @@ class PieceworkTest {
     assertEquals(Arrays.toString(group), Arrays.toString(groups(new Lots(K, 3), 4)));
     for (int[] found : List.of(group, groups(new Lots(K, 1), 2))) {
       int ring = found[vertexOf(RING[0])];
-      
-      assertEquals(Arrays.stream(RING).boxed().toList(), IntStream.range(0, ACCOUNTS).filter(a -> found[vertexOf(a)] == ring).boxed().toList());
+
+      assertEquals(
+          Arrays.stream(RING).boxed().toList(),
+          IntStream.range(0, ACCOUNTS).filter(a -> found[vertexOf(a)] == ring).boxed().toList());
       Set<Integer> families = new HashSet<>();
       for (int first = 0; first < ACCOUNTS; first += SIZE) {
-        int[] own = IntStream.range(first, first + SIZE).map(a -> found[vertexOf(a)]).filter(g -> g != ring).distinct().toArray();
-        assertTrue(own.length == 1 && own[0] >= 0 && families.add(own[0]), "the family of " + first);
+        int[] own =
+            IntStream.range(first, first + SIZE)
+                .map(a -> found[vertexOf(a)])
+                .filter(g -> g != ring)
+                .distinct()
+                .toArray();
+        assertTrue(
+            own.length == 1 && own[0] >= 0 && families.add(own[0]), "the family of " + first);
       }
     }
   }
@@ -82,10 +90,13 @@ class PieceworkTest {
     SplittableRandom random = new SplittableRandom(1);
     EdgeList edges = new EdgeList(ACCOUNTS);
     for (int a = 0; a < ACCOUNTS; a++) {
-      for (int b = a / SIZE * SIZE; b < a; b++) edges.add(vertexOf(a), vertexOf(b), random.nextInt(60, 140));
-      for (int left = 4; left > 0; left--) edges.add(vertexOf(a), random.nextInt(ACCOUNTS), random.nextInt(5, 40));
+      for (int b = a / SIZE * SIZE; b < a; b++)
+        edges.add(vertexOf(a), vertexOf(b), random.nextInt(60, 140));
+      for (int left = 4; left > 0; left--)
+        edges.add(vertexOf(a), random.nextInt(ACCOUNTS), random.nextInt(5, 40));
     }
-    for (int i = 0; i < RING.length; i++) edges.add(vertexOf(RING[i]), vertexOf(RING[(i + 1) % RING.length]), 1200);
+    for (int i = 0; i < RING.length; i++)
+      edges.add(vertexOf(RING[i]), vertexOf(RING[(i + 1) % RING.length]), 1200);
     return edges;
   }
 
@@ -112,8 +123,15 @@ class PieceworkTest {
     LocalTeams.run(
         ranks,
         team -> {
-          Graph graph = Graph.build(team, Partition.even(ACCOUNTS, ranks), team.rank() == 0 ? List.of(payments()) : List.of());
-          int[] label = IntStream.range(0, graph.slots()).map(slot -> clusterOfVertex(graph.globalId(slot))).toArray();
+          Graph graph =
+              Graph.build(
+                  team,
+                  Partition.even(ACCOUNTS, ranks),
+                  team.rank() == 0 ? List.of(payments()) : List.of());
+          int[] label =
+              IntStream.range(0, graph.slots())
+                  .map(slot -> clusterOfVertex(graph.globalId(slot)))
+                  .toArray();
           new Sample(graph, label, IntStream.range(0, K).toArray(), head)
               .write((file, bytes) -> {
                 store(file, bytes);
@@ -124,7 +142,10 @@ class PieceworkTest {
     List<Piecework.Summary> summaries = new ArrayList<>();
     for (Piecework work : Piecework.all(head)) {
       List<byte[]> rows = stripes.values().stream().map(file -> part(file, work.lot())).toList();
-      byte[] taken = work.isCommons() || lots.count() == 1 ? new byte[0] : part(Piecework.file(lots.count()), 1 + work.lot());
+      byte[] taken =
+          work.isCommons() || lots.count() == 1
+              ? new byte[0]
+              : part(Piecework.file(lots.count()), 1 + work.lot());
       store(work.file(), Bundle.of(work.run(rows, taken)));
       summaries.add(Piecework.Summary.decode(part(work.file(), 0)));
     }
@@ -132,7 +153,10 @@ class PieceworkTest {
     int[] group = new int[ACCOUNTS];
     for (int bank = 0; bank < BANKS; bank++) {
       int own = bank;
-      int[] rows = IntStream.range(BY_BANK.first(bank), BY_BANK.first(bank + 1)).map(v -> lots.sectionOf(clusterOfVertex(v))).toArray();
+      int[] rows =
+          IntStream.range(BY_BANK.first(bank), BY_BANK.first(bank + 1))
+              .map(v -> lots.sectionOf(clusterOfVertex(v)))
+              .toArray();
       preface.assign(rows, lot -> part(Piecework.file(lot), 1 + own));
       System.arraycopy(rows, 0, group, BY_BANK.first(bank), rows.length);
     }

@@ -25,7 +25,8 @@ public final class GroupsBench {
 
   private GroupsBench() {}
 
-  public static void run(Rig rig, int accounts, boolean mostlyCrossing, long seed, int nodesPerSite) throws IOException {
+  public static void run(Rig rig, int accounts, boolean mostlyCrossing, long seed, int nodesPerSite)
+      throws IOException {
     int k = Math.max(2, accounts / ACCOUNTS_A_CLUSTER);
     Society society = Society.of(accounts, k, mostlyCrossing, seed);
     Dataset dataset = society.dataset();
@@ -38,9 +39,12 @@ public final class GroupsBench {
     JsonNode groups = Json.MAPPER.readTree(out.resolve("clustering.json")).path("groups");
     rig.print(
         "%,d groups after %.1f s, for %.2f bytes an account",
-        groups.path("count").asInt(), groups.path("seconds").asDouble(), groups.path("bytes").asDouble() / manifest.vertices());
+        groups.path("count").asInt(),
+        groups.path("seconds").asDouble(),
+        groups.path("bytes").asDouble() / manifest.vertices());
     @Nullable String[] groupOf = new String[accounts];
-    rows(out.resolve("group_members.csv")).forEach(row -> groupOf[(int) AccountIds.NUMBERS.account(row[1])] = row[2]);
+    rows(out.resolve("group_members.csv"))
+        .forEach(row -> groupOf[(int) AccountIds.NUMBERS.account(row[1])] = row[2]);
     List<String> list = rows(out.resolve("groups.csv")).map(row -> row[1]).toList();
     new Marks(society, groupOf, list).lines().forEach(line -> rig.print("%s", line));
   }

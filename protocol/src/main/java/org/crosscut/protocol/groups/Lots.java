@@ -6,7 +6,7 @@ package org.crosscut.protocol.groups;
  */
 public record Lots(int k, int count) {
   /** A lot of this size needs about 1.3 GB. Tests lower it by the system property. */
-  private static final int ACCOUNTS_A_LOT = Integer.getInteger("crosscut.accountsALot", 1 << 21);
+  public static final int ACCOUNTS_A_LOT = Integer.getInteger("crosscut.accountsALot", 1 << 21);
 
   public static Lots of(int k, int accounts) {
     return new Lots(k, Math.clamp(Math.ceilDiv(accounts, ACCOUNTS_A_LOT), 1, k));

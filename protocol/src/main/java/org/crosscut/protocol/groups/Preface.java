@@ -43,14 +43,16 @@ public record Preface(int k, int[] firsts, GroupList list) {
     byte[] glimpse = new byte[groups()];
     Parallel.forEach(lots().count(), lot -> readPage(lot, pages.apply(lot), rows, groups, glimpse));
     int[] next = new int[rows.length];
-    for (int row = 0; row < byRow.length; row++) byRow[row] = groups[byRow[row]][next[byRow[row]]++];
+    for (int row = 0; row < byRow.length; row++)
+      byRow[row] = groups[byRow[row]][next[byRow[row]]++];
     return glimpse;
   }
 
   /** {@code rows} and {@code groups} are by section. */
   private void readPage(int lot, byte[] sealed, int[] rows, int[][] groups, byte[] glimpse) {
     int step = lots().count();
-    int[] own = IntStream.range(0, lots().sectionsIn(lot)).map(place -> rows[lot + place * step]).toArray();
+    int[] own =
+        IntStream.range(0, lots().sectionsIn(lot)).map(place -> rows[lot + place * step]).toArray();
     LotPage page = LotPage.decode(sealed, own);
     int[] group = page.group();
     int spanning = firsts[0];
@@ -61,7 +63,8 @@ public record Preface(int k, int[] firsts, GroupList list) {
       glimpse[group[i]] = page.glimpse()[told];
     }
     for (int place = 0; place < own.length; place++) {
-      groups[lot + place * step] = Arrays.copyOfRange(group, page.ends()[place] - own[place], page.ends()[place]);
+      groups[lot + place * step] =
+          Arrays.copyOfRange(group, page.ends()[place] - own[place], page.ends()[place]);
     }
   }
 

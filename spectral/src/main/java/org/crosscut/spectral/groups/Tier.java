@@ -1,7 +1,6 @@
 package org.crosscut.spectral.groups;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.base.Halt;
 
 /** A graph whose nodes are sets of accounts, and the moves that raise its grain. */
@@ -101,7 +100,9 @@ final class Tier {
       kept[label[v]] += inside[v] + sum / 2;
     }
     boolean[] rests = new boolean[nodes()];
-    for (int sweep = 0, moved = nodes(); sweep < MOST_SWEEPS && moved > FEW_MOVES * nodes(); sweep++) {
+    for (int sweep = 0, moved = nodes();
+        sweep < MOST_SWEEPS && moved > FEW_MOVES * nodes();
+        sweep++) {
       Halt.check();
       moved = 0;
       for (int v = 0; v < nodes(); v++) {
@@ -125,7 +126,8 @@ final class Tier {
     for (int i = 0; i < count; i++) {
       int group = tied[i];
       // The bound spares most ties two misses of the cache.
-      if ((tie[group] + inside[v]) * bits[size[v]] <= most || accounts[group] + size[v] >= bits.length) continue;
+      if ((tie[group] + inside[v]) * bits[size[v]] <= most
+          || accounts[group] + size[v] >= bits.length) continue;
       float gain = gain(v, tie[group], accounts[group], kept[group]);
       if (gain > most) {
         most = gain;
