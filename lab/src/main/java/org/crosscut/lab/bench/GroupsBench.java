@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.client.export.Export;
+import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.Link;
@@ -14,7 +15,6 @@ import org.crosscut.lab.generate.AccountIds;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.groups.Marks;
 import org.crosscut.lab.groups.Society;
-import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -36,7 +36,7 @@ public final class GroupsBench {
     Manifest manifest = rig.client().round(new RoundRequest(k, null, seed, null), rig.reporter());
     Path out = rig.scratch("out");
     Export.write(rig.client(), Link::observedBytes, manifest.id(), out, Set.of(), rig.reporter());
-    JsonNode groups = Json.MAPPER.readTree(out.resolve("clustering.json")).path("groups");
+    JsonNode groups = rig.client().hub().send(Request.get("/v1/clusterings/latest")).orFail().json().path("groups");
     rig.print(
         "%,d groups after %.1f s, for %.2f bytes an account",
         groups.path("count").asInt(),

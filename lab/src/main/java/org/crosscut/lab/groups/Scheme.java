@@ -3,7 +3,7 @@ package org.crosscut.lab.groups;
 import java.util.SplittableRandom;
 import org.crosscut.lab.generate.Flow;
 
-/** How a planted group moves money. The ranking was tuned without the last four. */
+/** How a planted group moves money. The last four were held out when the ranking was set. */
 enum Scheme {
   CHAIN,
   CYCLE,
