@@ -36,7 +36,13 @@ public final class GroupsBench {
     Manifest manifest = rig.client().round(new RoundRequest(k, null, seed, null), rig.reporter());
     Path out = rig.scratch("out");
     Export.write(rig.client(), Link::observedBytes, manifest.id(), out, Set.of(), rig.reporter());
-    JsonNode groups = rig.client().hub().send(Request.get("/v1/clusterings/latest")).orFail().json().path("groups");
+    JsonNode groups =
+        rig.client()
+            .hub()
+            .send(Request.get("/v1/clusterings/latest"))
+            .orFail()
+            .json()
+            .path("groups");
     rig.print(
         "%,d groups after %.1f s, for %.2f bytes an account",
         groups.path("count").asInt(),
