@@ -1,6 +1,9 @@
 package org.crosscut.graph.pairs;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.base.Hoist;
@@ -19,7 +22,8 @@ public final class PairsBuilder implements AutoCloseable {
   private static final int VERTICES_A_BATCHED_ENTRY = 1 << 16;
 
   private static final int WAITING = 1 << 9;
-  private static final int LANES_A_STEP = 32;
+  private static final int ENTRIES_A_MESSAGE = 1 << 16;
+  private static final int MESSAGES_AT_ONCE = 32;
 
   private final Pages pages = new Pages();
   private final boolean isShownAll;
@@ -250,33 +254,50 @@ public final class PairsBuilder implements AutoCloseable {
     return pairs;
   }
 
-  /** Sends the lanes of other ranks' tiles there, a few of each rank's at a time. */
+  /**
+   * Sends the lanes of other ranks' tiles there. A message has some, each as its number, its size
+   * and its entries. An empty one is the last.
+   */
   private void route(Team team) {
-    int[][] byRank = new int[team.size()][];
-    Arrays.setAll(
-        byRank, rank -> Indices.where(lanes.length, lane -> tiles.rankOf(lane / spans) == rank));
-    int[] mine = byRank[team.rank()];
-    int most = Arrays.stream(byRank).mapToInt(some -> some.length).max().orElse(0);
-    for (int first = 0; first < most; first += LANES_A_STEP) {
-      for (int rank = 0; rank < team.size(); rank++) {
-        if (rank != team.rank()) send(team, rank, byRank[rank], first);
-      }
-      for (int rank = 0; rank < team.size(); rank++) {
-        int end = rank == team.rank() ? 0 : Math.min(mine.length, first + LANES_A_STEP);
-        for (int i = first; i < end; i++) {
-          long[] entries = Packed.longs(team.receive(rank));
-          lanes[mine[i]].add(entries, 0, entries.length);
+    for (int turn = 1; turn < team.size(); turn++) send(team, (team.rank() + turn) % team.size());
+    for (int turn = team.size() - 1; turn > 0; turn--) {
+      int rank = (team.rank() + turn) % team.size();
+      for (long[] some; (some = Packed.longs(team.receive(rank))).length > 0; ) {
+        for (int at = 0, end; at < some.length; at = end) {
+          end = at + 2 + (int) some[at + 1];
+          lanes[(int) some[at]].add(some, at + 2, end);
         }
       }
     }
   }
 
-  private void send(Team team, int rank, int[] itsLanes, int first) {
-    // A rank that is run again must send the same bytes, whichever thread added what.
-    Parallel.map(
-            Math.clamp(itsLanes.length - first, 0, LANES_A_STEP),
-            i -> Packed.of(new LaneSorter().sorted(lanes[itsLanes[first + i]])))
-        .forEach(message -> team.send(rank, message));
+  private void send(Team team, int rank) {
+    int[] its =
+        Indices.where(lanes.length, i -> tiles.rankOf(i / spans) == rank && lanes[i].size() > 0);
+    List<int[]> messages = new ArrayList<>();
+    for (int first = 0, end = 0; first < its.length; first = end) {
+      for (int size = 0; end < its.length && size < ENTRIES_A_MESSAGE; )
+        size += lanes[its[end++]].size();
+      messages.add(Arrays.copyOfRange(its, first, end));
+    }
+    for (int first = 0; first < messages.size(); first += MESSAGES_AT_ONCE) {
+      List<int[]> some =
+          messages.subList(first, Math.min(messages.size(), first + MESSAGES_AT_ONCE));
+      Parallel.map(some.size(), i -> message(some.get(i))).forEach(bytes -> team.send(rank, bytes));
+    }
+    team.send(rank, new byte[0]);
+  }
+
+  /** It does not depend on which thread added what. */
+  private byte[] message(int[] some) {
+    LongArrayList words = new LongArrayList();
+    LaneSorter sorter = new LaneSorter();
+    for (int lane : some) {
+      words.add(lane);
+      words.add(lanes[lane].size());
+      words.addElements(words.size(), sorter.sorted(lanes[lane]));
+    }
+    return Packed.of(words.toLongArray());
   }
 
   /** Frees the file, unless it has become that of the pairs. */

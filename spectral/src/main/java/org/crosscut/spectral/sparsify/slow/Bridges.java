@@ -35,6 +35,7 @@ import org.crosscut.spectral.components.DisjointSets;
  */
 public final class Bridges {
   private static final int GRAIN = 1 << 14;
+  private static final int PAIRS_A_JOINED_ONE = 16;
 
   /**
    * A way from one own account to another.
@@ -87,8 +88,15 @@ public final class Bridges {
     }
     DisjointSets sets = new DisjointSets(share.own());
     Layers sample = new Layers(kept);
-    sample.forEachTile(
-        index -> sample.read(index, Tile.INSIDE | Tile.LATER, tile -> joinSome(tile, sets)));
+    sample.forEachTile(index -> {
+      Flood.join(sample, index, sets);
+      // A part of the others makes most of the largest component, as in Afforest (Sutton et al.,
+      // 2018).
+      sample.read(
+          index,
+          Tile.LATER,
+          tile -> join(tile.size(), PAIRS_A_JOINED_ONE, tile.near, tile.far, sets));
+    });
     Bridges rough = among(sets, share.tiles());
     share.tiles().forEachMine(index -> rough.joinOutliers(sample, index));
     Bridges exact = among(sets, share.tiles());
@@ -106,13 +114,6 @@ public final class Bridges {
     return bridges;
   }
 
-  /**
-   * A part of the pairs makes most of the largest component, as in Afforest (Sutton et al., 2018).
-   */
-  private static void joinSome(Tile tile, DisjointSets sets) {
-    join(tile.size(), tile.isInside() ? 2 : 16, tile.near, tile.far, sets);
-  }
-
   private static void join(int size, int stride, int[] near, int[] far, DisjointSets sets) {
     for (int i = 0; i < size; i += stride) {
       sets.union(near[i], far[i]);
@@ -124,6 +125,7 @@ public final class Bridges {
     readOutliers(
         sample,
         index,
+        Tile.LATER,
         homes(sample, index),
         account,
         tile -> join(tile.size(), 1, account, tile.far, sets));
@@ -134,11 +136,11 @@ public final class Bridges {
    * is given the near ends, with its home in place of a ghost.
    */
   private void readOutliers(
-      Layers graph, int index, long[] home, int[] account, Consumer<Tile> chunk) {
+      Layers graph, int index, int kinds, long[] home, int[] account, Consumer<Tile> chunk) {
     int[] places = new int[Tile.CHUNK];
     graph.read(
         index,
-        home.length > 0 ? Tile.ALL : Tile.INSIDE | Tile.LATER,
+        home.length > 0 ? Tile.ALL : kinds,
         tile -> {
           moveHome(tile, home, account);
           // Both ends count, since another rank may take another component for the usual one.
@@ -250,6 +252,7 @@ public final class Bridges {
     readOutliers(
         share,
         index,
+        Tile.INSIDE | Tile.LATER,
         home,
         to,
         tile -> {

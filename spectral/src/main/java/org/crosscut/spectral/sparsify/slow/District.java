@@ -1,7 +1,9 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
@@ -164,11 +166,13 @@ final class District {
   void addWeakSets(Forest forest) {
     int before = forest.count() - 1;
     forest.addAll(cuts.weakSets());
-    for (int v = from - offset; v < to - offset; v++) {
+    IntPredicate isMember =
+        v -> v >= from - offset && (cuts.weakSetOf(nodes.of(v)) > 0 || (hasBorder && isTorn(v)));
+    for (int v : Indices.where(to - offset, isMember)) {
       int set = cuts.weakSetOf(nodes.of(v));
       if (set > 0) {
         forest.addMember(offset + v, before + set);
-      } else if (hasBorder && isTorn(v)) {
+      } else {
         forest.addMember(offset + v, forest.add(0, rows.degree(nodes.of(v)), false));
       }
     }

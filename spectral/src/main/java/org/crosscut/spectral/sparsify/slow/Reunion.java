@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Distinct;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
@@ -151,22 +153,31 @@ final class Reunion {
     while (tile.next()) {
       Heaviest.keep(tile, heaviest);
     }
-    for (tile.rewind(); tile.next(); ) {
-      for (int i = 0, from = tile.from(); i < tile.size(); i++) {
-        int home = (int) heaviest[tile.near[i] - from];
-        int payer = tile.far[i];
-        int ofHome = districtOf(home);
-        int ofPayer = districtOf(payer);
-        if (ofHome != ofPayer) across[ofHome * crossing.length + ofPayer] += tile.weight[i];
-        if (members.oneIfHas(home) > 0
-            && members.oneIfHas(payer) > 0
-            && ofHome != ofPayer
-            && pieceOf(home) != pieceOf(payer)) {
-          into.addTo(key(pieceOf(home), pieceOf(payer)), tile.weight[i]);
-          into.addTo(key(pieceOf(payer), pieceOf(home)), tile.weight[i]);
+    byte[] ofHome = new byte[heaviest.length];
+    for (int i = 0; i < ofHome.length; i++) ofHome[i] = (byte) districtOf((int) heaviest[i]);
+    int[] places = new int[Tile.CHUNK];
+    for (int district = 0; district < crossing.length; district++) {
+      for (tile.rewind();
+          tile.next(Tile.ALL, firstAccount[district], firstAccount[district + 1]); ) {
+        flagAway(tile.size(), tile.near, tile.from(), ofHome, district, places);
+        tile.keepInPlace(Columns.listInPlace(tile.size(), places), places);
+        for (int i = 0, from = tile.from(); i < tile.size(); i++) {
+          across[ofHome[tile.near[i] - from] * crossing.length + district] += tile.weight[i];
+          int payers = pieceOf(tile.far[i]);
+          int homes = payers == 0 ? 0 : pieceOf((int) heaviest[tile.near[i] - from]);
+          if (homes > 0 && homes != payers) {
+            into.addTo(key(homes, payers), tile.weight[i]);
+            into.addTo(key(payers, homes), tile.weight[i]);
+          }
         }
       }
     }
+  }
+
+  private static void flagAway(
+      int size, int[] ghost, int from, byte[] ofHome, int district, int[] flags) {
+    Hoist.arrays(ghost, ofHome, flags);
+    for (int i = 0; i < size; i++) flags[i] = -(ofHome[ghost[i] - from] ^ district) >>> 31;
   }
 
   private void read(ByteBuffer in) {
