@@ -9,9 +9,11 @@ import org.crosscut.spectral.eigen.SpectralClustering;
  * solves. The rows themselves are in files. See journal/compact-hub.md for the measurements.
  */
 public final class HubMemory {
-  // While it merges: each edge as it was uploaded and reversed, and where the rows begin.
-  private static final double MERGING_AN_EDGE = 9.3;
-  private static final double MERGING_A_VERTEX = 7;
+  // While it merges: far edges at both ends, near ones at one, and the rows' starts and survey.
+  private static final double MERGING_A_FAR_EDGE = 12.3;
+  private static final double MERGING_A_NEAR_EDGE = 3.5;
+  private static final double MERGING_A_VERTEX = 8;
+  private static final double MERGING_A_SLOT = 2;
 
   // While it solves.
   private static final double SOLVING_A_SLOT = 14;
@@ -26,7 +28,7 @@ public final class HubMemory {
   /** The threads' scratch space grows with the graph, up to a limit. */
   private static final double SCRATCH_ANY_VERTEX = 8;
 
-  private static final double MOST_SCRATCH = 400e6;
+  private static final double MOST_SCRATCH = 600e6;
 
   /** The textbook method has the rows in arrays, with a second set of weights. */
   private static final double TEXTBOOK_AN_EDGE = 24;
@@ -36,6 +38,8 @@ public final class HubMemory {
   // A sample of a payments graph at the default epsilon.
   private static final double EDGES_A_VERTEX = 4.5;
   private static final double EDGES_A_GHOST = 0.6;
+  private static final double FAR_EDGES_A_VERTEX = 0.6;
+  private static final double FAR_EDGES_A_GHOST = 1.1;
 
   /** A sample grows as epsilon falls, until it has about all pairs. */
   private static final double MOST_GROWTH = 3;
@@ -87,8 +91,14 @@ public final class HubMemory {
     double halo = (owned - vertices) * Math.expm1(-2 * ghosts / workers / Math.max(1, vertices));
     // The ghosts of each bank that it has rows of are let go before those rows are written.
     double ghostTables = Integer.BYTES * Math.min(ghosts, ghosts / workers + ghosts / banks);
+    double farShare =
+        (FAR_EDGES_A_VERTEX * vertices + FAR_EDGES_A_GHOST * ghosts)
+            / Math.max(1, EDGES_A_VERTEX * vertices + EDGES_A_GHOST * ghosts);
+    double anEdge =
+        MERGING_A_NEAR_EDGE + Math.min(1, farShare) * (MERGING_A_FAR_EDGE - MERGING_A_NEAR_EDGE);
     double merging =
-        MERGING_AN_EDGE * edges / workers + Math.max(ghostTables, MERGING_A_VERTEX * owned);
+        anEdge * edges / workers
+            + Math.max(ghostTables, MERGING_A_VERTEX * owned + MERGING_A_SLOT * (owned + halo));
     double solving =
         SOLVING_A_SLOT * (owned + halo) + SOLVING_A_VERTEX * owned + FLOWS_ANY_VERTEX * vertices;
     double scratch = Math.min(SCRATCH_ANY_VERTEX * vertices, MOST_SCRATCH);

@@ -7,6 +7,7 @@ import org.crosscut.graph.Column;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Slabs;
 import org.crosscut.hub.round.Tiling.Page;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.SplitReader;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,23 @@ record Listed(Page page, Column rows, Column targets, @Nullable Column codes) {
       target = IntArrays.grow(target, edges, size);
       code = IntArrays.grow(code, edges, size);
       size = edges;
+    }
+
+    void read(Column rows, Column targets, @Nullable Column codes) {
+      makeRoom(targets.count());
+      coder.read(rows, 0, size, row, 0);
+      coder.read(targets, 0, size, target, 0);
+      if (codes != null) coder.read(codes, 0, size, code, 0);
+    }
+
+    /** Takes those of a near part. Their targets are rows of the bank. */
+    void readNear(byte[] part, EdgeLayers of) {
+      reader.readNear(part, of);
+      makeRoom(reader.size());
+      System.arraycopy(reader.source(), 0, row, 0, size);
+      System.arraycopy(reader.target(), 0, target, 0, size);
+      System.arraycopy(reader.step(), 0, code, 0, size);
+      toCodesInPlace(code, size);
     }
 
     /** Scratch space by edge. */
@@ -105,7 +123,7 @@ record Listed(Page page, Column rows, Column targets, @Nullable Column codes) {
     return new Listed(page, rows, targets, slabs.keep(scratch.coder.writePlain(steps, 0, size())));
   }
 
-  static void toCodesInPlace(int[] steps, int size) {
+  private static void toCodesInPlace(int[] steps, int size) {
     Hoist.arrays(steps, steps);
     for (int e = 0; e < size; e++) {
       steps[e] = EntryCode.ofStep(steps[e]);
@@ -117,9 +135,6 @@ record Listed(Page page, Column rows, Column targets, @Nullable Column codes) {
   }
 
   void read(Edges into) {
-    into.makeRoom(size());
-    into.coder.read(rows, 0, size(), into.row, 0);
-    into.coder.read(targets, 0, size(), into.target, 0);
-    if (codes != null) into.coder.read(codes, 0, size(), into.code, 0);
+    into.read(rows, targets, codes);
   }
 }

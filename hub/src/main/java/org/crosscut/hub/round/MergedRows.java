@@ -9,7 +9,6 @@ import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.GraphWriter;
 import org.crosscut.hub.round.Tiling.Page;
-import org.crosscut.protocol.wire.SplitReader;
 
 /**
  * One thread's walk along a strip of the merged graph's rows. It deals each entry to its page's
@@ -58,9 +57,9 @@ final class MergedRows {
       for (int last = parts.pageOf(first + to - 1); part <= last; part++) {
         Page listing = parts.page(part);
         if (listing.firstVertex() + listing.rows() > first + from) {
-          uploaded.far(listing).forEach(this::dealListed);
+          uploaded.awaitFar(listing).forEach(this::dealListed);
         }
-        if (parts.read(part, first + from, edges.reader)) dealNear(listing, edges.reader);
+        if (parts.read(part, first + from, edges)) dealNear(listing, parts.reach(part));
       }
       makeRows(page);
       twins.join(far.keys(page), far.size(page), first + from, start, slot, code);
@@ -77,19 +76,18 @@ final class MergedRows {
     far.addInOrder(edges.row, shift, edges.target, 0, edges.code, edges.size);
   }
 
-  private void dealNear(Page page, SplitReader reader) {
-    int size = reader.size();
-    Listed.toCodesInPlace(reader.step(), size);
+  private void dealNear(Page page, int reach) {
+    int size = edges.size;
     int lower = page.firstVertex() - first;
     int upper = page.firstOfBank() - first;
-    if (lower >= 0 && upper + reader.reach() <= graph.owned()) {
-      near.add(reader.target(), upper, reader.source(), lower, reader.step(), size);
-      near.addInOrder(reader.source(), lower, reader.target(), upper, reader.step(), size);
+    if (lower >= 0 && reach - first <= graph.owned()) {
+      near.add(edges.target, upper, edges.row, lower, edges.code, size);
+      near.addInOrder(edges.row, lower, edges.target, upper, edges.code, size);
     } else {
-      int[] sources = slots(reader.source(), page.firstVertex(), size);
-      near.add(reader.target(), upper, sources, 0, reader.step(), size);
-      int[] targets = slots(reader.target(), page.firstOfBank(), size);
-      near.addInOrder(reader.source(), lower, targets, 0, reader.step(), size);
+      int[] sources = slots(edges.row, page.firstVertex(), size);
+      near.add(edges.target, upper, sources, 0, edges.code, size);
+      int[] targets = slots(edges.target, page.firstOfBank(), size);
+      near.addInOrder(edges.row, lower, targets, 0, edges.code, size);
     }
   }
 

@@ -9,8 +9,8 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Distinct;
+import org.crosscut.hub.round.Listed.Edges;
 import org.crosscut.hub.round.Tiling.Page;
-import org.crosscut.protocol.wire.SplitReader;
 
 /**
  * The near parts that have edges into one rank's rows. None of those edges crosses between ranks:
@@ -81,6 +81,11 @@ final class NearParts {
     return Math.max(firstOfPage, reachSoFar[pageOf(firstOfPage) - 1]);
   }
 
+  /** The id before which a page's near edges end. */
+  int reach(int page) {
+    return reach[page];
+  }
+
   int pageOf(int vertex) {
     return rows.owner(vertex);
   }
@@ -109,18 +114,19 @@ final class NearParts {
   }
 
   /** Reads a page's part, unless it can have no edge at this vertex or a later one. */
-  boolean read(int number, int vertex, SplitReader reader) {
+  boolean read(int number, int vertex, Edges into) {
     if (reach[number] <= vertex) return false;
     if (number >= firstOwn) {
-      uploaded.readNear(number - firstOwn, reader);
+      uploaded.readNear(number - firstOwn, into);
       return true;
     }
     // Its own rank checks it further.
     Page page = page(number);
-    reader.readNear(
+    into.readNear(
         Objects.requireNonNull(borrowed.get(number)),
         layout.header(page.bank()).page(page.index()));
-    if (page.firstOfBank() + reader.reach() != reach[number]) throw Uploaded.disagreement(page);
+    if (page.firstOfBank() + into.reader.reach() != reach[number])
+      throw Uploaded.disagreement(page);
     return true;
   }
 }

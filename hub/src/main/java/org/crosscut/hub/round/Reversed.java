@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Counts;
@@ -17,7 +18,6 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -26,19 +26,20 @@ import org.crosscut.graph.Distinct;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Slabs;
 import org.crosscut.hub.round.Listed.Edges;
+import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.wire.EdgePage;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Each far {@link Uploaded} edge as its other end sees it, on that end's rank. Only these cross
- * between ranks, at five bytes each. They cross in {@link Waves}, while the uploads arrive.
+ * between ranks, at five bytes each. They cross in {@link Streams}, while the uploads arrive.
  *
  * <p>A rank's rows are cut into <em>buckets</em>. A <em>batch</em> has the edges into one rank that
  * a part of a page has {@link Listed}, by bucket and then by the listing row, their
  * <em>source</em>.
  *
- * <p>Pairs that come early cross without codes. A second series of waves brings those, in the same
- * order, and the batches of the pairs that were added since.
+ * <p>Pairs that come early cross without codes. A second series of messages brings those, in the
+ * same order, and the batches of the pairs that were added since.
  *
  * <pre>
  * Message = Batch*
@@ -54,8 +55,8 @@ final class Reversed {
   private static final int HAS_PAIRS = 1;
   private static final int HAS_CODES = 2;
 
-  /** In a wave: enough for a voter's threads. */
-  private static final int PAGES_OF_A_STREAM = 32;
+  /** This bounds the messages in the heap. */
+  private static final int PAGES_A_MESSAGE = 32;
 
   /** So many edges are unpacked before they are dealt. */
   private static final int AT_ONCE = 1 << 11;
@@ -80,6 +81,11 @@ final class Reversed {
 
     boolean isEmpty() {
       return (codes == null ? ends() : codes).count() == 0;
+    }
+
+    int aboutBytes() {
+      long ofPairs = pairs == null ? 0 : pairs.ends.bytes().byteSize() + 2L * pairs.starts.length;
+      return Math.toIntExact(100 + ofPairs + (codes == null ? 0 : codes.bytes().byteSize()));
     }
 
     void writeTo(ByteWriter out) {
@@ -136,16 +142,20 @@ final class Reversed {
     this.shift = new int[team.size()];
     Arrays.setAll(shift, rank -> (buckets.first(rank) << BUCKET_BITS) - ids.first(rank));
     this.neighbours = new Distinct(team.size() == 1 ? 0 : ids.total());
-    List<List<Waves.Range>> waves =
-        new Waves(tiling, EdgePage.ROWS, PAGES_OF_A_STREAM)
-            .of(team.rank(), tiling.stretches(team.rank(), v -> v));
-    try (var _ = progress.span("far pairs")) {
-      waves.forEach(wave -> send(wave, rows -> firstOf(uploaded.awaitFirst(rows.from()))));
-    }
-    if (Collectives.sum(team, uploaded.hasEarlyParts() ? 1 : 0) > 0) {
-      try (var _ = progress.span("far weights")) {
-        waves.forEach(wave -> send(wave, rows -> restOf(uploaded.awaitFar(rows.from()))));
+    List<List<Page>> due =
+        uploaded.inTurn().stream().gather(Gatherers.windowFixed(PAGES_A_MESSAGE)).toList();
+    try (Streams streams =
+        new Streams(
+            team,
+            rank -> 2 * Math.ceilDiv(tiling.pages(rank).size(), PAGES_A_MESSAGE),
+            this::read)) {
+      try (var _ = progress.span("far pairs")) {
+        due.forEach(some -> send(some, page -> firstOf(uploaded.awaitFirst(page)), streams));
       }
+      try (var _ = progress.span("far weights")) {
+        due.forEach(some -> send(some, page -> restOf(uploaded.awaitFar(page)), streams));
+      }
+      streams.finish();
     }
     this.batches = List.copyOf(named.values());
     this.firstSlots = new int[batches.size()];
@@ -161,9 +171,8 @@ final class Reversed {
         : Stream.of(new Due(far.get(0), false, false, true), new Due(far.get(1), true, true, true));
   }
 
-  /** One wave, of a range for each page. */
-  private void send(List<Waves.Range> wave, Function<Waves.Range, Stream<Due>> ofPage) {
-    List<Due> due = wave.stream().flatMap(ofPage).toList();
+  private void send(List<Page> pages, Function<Page, Stream<Due>> ofPage, Streams streams) {
+    List<Due> due = pages.stream().flatMap(ofPage).toList();
     List<List<Batch>> dealt =
         Parallel.map(due.size(), i -> scratch.lend(edges -> deal(due.get(i), edges)));
     List<List<Batch>> byRank =
@@ -171,27 +180,33 @@ final class Reversed {
             .mapToObj(
                 rank -> dealt.stream().map(all -> all.get(rank)).filter(b -> !b.isEmpty()).toList())
             .toList();
-    Parallel.forRange(
-        ids.total(), IDS_A_TASK, (from, to) -> scratch.use(e -> meetEnds(byRank, from, to, e)));
-    List<byte[]> messages =
-        Parallel.map(
-            team.size(), rank -> encode(rank == team.rank() ? List.of() : byRank.get(rank)));
-    List<Batch> heard = new ArrayList<>(byRank.get(team.rank()));
-    for (byte[] message : team.exchange(messages.toArray(byte[][]::new))) {
-      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) heard.add(Batch.read(in));
+    streams.send(rank -> encode(byRank.get(rank)));
+    synchronized (neighbours) {
+      Parallel.forRange(
+          ids.total(), IDS_A_TASK, (from, to) -> scratch.use(e -> meetEnds(byRank, from, to, e)));
     }
-    Parallel.forEach(heard.size(), i -> scratch.use(edges -> keep(heard.get(i), edges)));
+    keep(byRank.get(team.rank()));
+  }
+
+  private void read(byte[] message) {
+    List<Batch> heard = new ArrayList<>();
+    for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) heard.add(Batch.read(in));
+    keep(heard);
+  }
+
+  private void keep(List<Batch> some) {
+    scratch.use(edges -> some.forEach(batch -> keep(batch, edges)));
   }
 
   private static byte[] encode(List<Batch> some) {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(some.stream().mapToInt(Batch::aboutBytes).sum());
     some.forEach(batch -> batch.writeTo(out));
     return out.toArray();
   }
 
   /** A batch for each rank. */
   private List<Batch> deal(Due due, Edges edges) {
-    Tiling.Page page = due.listed.page();
+    Page page = due.listed.page();
     due.listed.read(edges);
     if (due.codes) markPaid(page.bank(), edges);
     int[] starts = countInPlace(edges.target, edges.size);
@@ -261,8 +276,8 @@ final class Reversed {
   }
 
   /**
-   * Counts the ends of a wave's edges among the neighbours. A range of ids is in the cache, and a
-   * thread that has it to itself needs no atomic writes.
+   * Counts the ends of a message's edges among the neighbours. A range of ids is in the cache, and
+   * a thread that has it to itself needs no atomic writes.
    */
   private void meetEnds(List<List<Batch>> byRank, int fromId, int toId, Edges copy) {
     for (int rank = 0; rank < team.size(); rank++) {
@@ -299,7 +314,9 @@ final class Reversed {
     for (int e = 0, size = copy.size, first = batch.firstSource(); e < size; e++) {
       source[e] = first + (source[e] & IN_PAGE);
     }
-    neighbours.addClose(source, copy.size);
+    synchronized (neighbours) {
+      neighbours.addClose(source, copy.size);
+    }
   }
 
   private boolean isOwn(Batch batch) {

@@ -89,7 +89,7 @@ final class Strips {
                     * GraphWriter.STRETCH);
 
     this.waves =
-        new Waves(tiling, Math.clamp(share, GraphWriter.STRETCH, MOST_ROWS), 1)
+        new Waves(tiling, Math.clamp(share, GraphWriter.STRETCH, MOST_ROWS))
             .of(team.rank(), stretches);
     this.tiles = new HeadStart(stretches, tiling.vertices().total(), spec.k(), spec.seed());
     this.searchesTiles = spec.method() == Method.MULTILEVEL && spec.k() > 1;
@@ -97,6 +97,7 @@ final class Strips {
 
   /** Collective. */
   Written write() {
+    uploaded.beginWriting();
     Aside<Boolean> writing = new Aside<>("rows", this::writeAll);
     // Each fills the cores that the other leaves idle at the end of a batch.
     Aside<Boolean> searching = new Aside<>("tiles", this::searchAll);

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Pool;
@@ -30,8 +29,9 @@ import org.crosscut.protocol.wire.SplitPage;
 import org.crosscut.protocol.wire.SplitReader;
 
 /**
- * The edges on one rank's pages, each at the row that listed it. A page is decoded when it arrives,
- * in the background, but a {@link SplitPage}'s near part is kept as it came.
+ * The edges on one rank's pages, each at the row that listed it. A part is decoded when it arrives,
+ * in the background. But once rows are being written, a {@link SplitPage}'s near part is kept as it
+ * came.
  */
 final class Uploaded implements AutoCloseable {
   private final Layout layout;
@@ -57,6 +57,7 @@ final class Uploaded implements AutoCloseable {
   private final int[] reach;
   private final int[] partsBeforeNear;
   private final MemorySegment[] near;
+  private final Decoded[] decoded;
 
   // The pages that have their first edges, all that are not near, and all.
   private final BitSet stored = new BitSet();
@@ -65,6 +66,7 @@ final class Uploaded implements AutoCloseable {
 
   private final Aside<Boolean> reading;
   private boolean hasEnded;
+  private volatile boolean isWriting;
 
   /** Begins to read the pages. {@code ghosts} are the {@link Ghosts#tables}. */
   Uploaded(int rank, Layout layout, Tiling tiling, int[][] ghosts, Parts parts, Progress progress) {
@@ -85,28 +87,34 @@ final class Uploaded implements AutoCloseable {
     this.endOfBlocks = new int[pages.size()];
     this.reach = new int[pages.size()];
     this.near = new MemorySegment[pages.size()];
+    this.decoded = new Decoded[pages.size()];
     this.reading = new Aside<>("uploads", () -> readAll(parts, progress));
   }
 
   private boolean readAll(Parts parts, Progress progress) {
     Pool<Edges> scratch = new Pool<>(Edges::new);
     try (var _ = progress.span("pages")) {
-      List<Integer> due =
-          IntStream.range(0, pages.size())
-              .boxed()
-              .sorted(Comparator.comparingDouble(this::turn))
-              .toList();
+      List<Page> due = inTurn();
       parts.fetch(
-          due.stream().map(page -> layout.part(pages.get(page))).toList(),
-          (body, place) -> scratch.use(edges -> take(due.get(place), body, edges)));
+          due.stream().map(layout::part).toList(),
+          (body, place) -> scratch.use(edges -> take(numberOf(due.get(place)), body, edges)));
       return true;
     } finally {
       tell(() -> hasEnded = true);
     }
   }
 
-  private double turn(int page) {
-    return tiling.turn(pages.get(page).firstVertex(), pages.get(page).firstVertex() + 1);
+  /** Its pages, in the order in which they would come from banks that keep step. */
+  List<Page> inTurn() {
+    return pages.stream()
+        .sorted(
+            Comparator.comparingDouble(
+                page -> tiling.turn(page.firstVertex(), page.firstVertex() + 1)))
+        .toList();
+  }
+
+  private int numberOf(Page page) {
+    return rows.owner(page.firstVertex() - firstVertex);
   }
 
   private synchronized void tell(Runnable change) {
@@ -114,25 +122,19 @@ final class Uploaded implements AutoCloseable {
     notifyAll();
   }
 
-  /** Waits for the first part of an owned vertex's page. An early one has no codes. */
-  Listed awaitFirst(int v) {
-    return first[await(stored, v)];
+  /** Waits for a page's first part. An early one has no codes. */
+  Listed awaitFirst(Page page) {
+    return first[await(stored, numberOf(page))];
   }
 
   /** Waits for all its edges but the near ones: the first part's, and any that were added. */
-  List<Listed> awaitFar(int v) {
-    return far.get(await(weighed, v));
+  List<Listed> awaitFar(Page page) {
+    return far.get(await(weighed, numberOf(page)));
   }
 
-  private int await(BitSet done, int v) {
-    int page = rows.owner(v);
+  private int await(BitSet done, int page) {
     if (!arrive(() -> done.get(page))) awaitAll();
     return page;
-  }
-
-  /** Once all first parts have come. */
-  boolean hasEarlyParts() {
-    return Arrays.stream(first).anyMatch(listed -> listed.codes() == null);
   }
 
   /** Waits until some of the items pass a test of {@link #areWhole}, and returns those. */
@@ -177,7 +179,12 @@ final class Uploaded implements AutoCloseable {
       first[number] = list(page, scratch.reader.byRow(), scratch);
       tell(() -> stored.set(number));
     } else if (reach[number] > 0) {
-      near[number] = slabs.keep(MemorySegment.ofArray(body));
+      if (isWriting) {
+        near[number] = slabs.keep(MemorySegment.ofArray(body));
+      } else {
+        readNear(number, body, scratch);
+        decoded[number] = Decoded.of(scratch, slabs);
+      }
       tell(() -> whole.set(number));
     } else if (!firstLayer.containsKey(number) && (before > 0 || SplitPage.isFar(body))) {
       scratch.reader.readFar(body, layers);
@@ -245,17 +252,23 @@ final class Uploaded implements AutoCloseable {
             .formatted(page.index(), page.bank()));
   }
 
-  /** Reads a near part that has come. */
-  void readNear(int number, SplitReader reader) {
-    Page page = pages.get(number);
-    reader.readNear(
-        near[number].toArray(ValueLayout.JAVA_BYTE), layout.header(page.bank()).page(page.index()));
-    noteBlocks(number, reader);
+  void beginWriting() {
+    isWriting = true;
   }
 
-  /** As {@link #awaitFar} has given them. */
-  List<Listed> far(Page own) {
-    return far.get(rows.owner(own.firstVertex() - firstVertex));
+  /** Reads a near part that has come. */
+  void readNear(int number, Edges into) {
+    if (decoded[number] != null) {
+      decoded[number].read(into);
+    } else {
+      readNear(number, near[number].toArray(ValueLayout.JAVA_BYTE), into);
+    }
+  }
+
+  private void readNear(int number, byte[] body, Edges into) {
+    Page page = pages.get(number);
+    into.readNear(body, layout.header(page.bank()).page(page.index()));
+    noteBlocks(number, into.reader);
   }
 
   /** For whatever else is needed until the rows are written. */

@@ -11,14 +11,9 @@ import org.crosscut.bsp.Partition;
  * pages in order, so a team that works wave by wave keeps pace with the slowest link. The waves
  * follow from sizes alone, and not from when pages come, so a rank can be replayed.
  *
- * @param rowsARange of all but a stretch's last
- * @param rangesOfAStream of the longest, in a wave
+ * @param rowsARange of all but a stretch's last. A wave has one range of the longest stream.
  */
-record Waves(Tiling tiling, int rowsARange, int rangesOfAStream) {
-
-  /** Of a rank in an average wave. This bounds the messages in the heap. */
-  private static final int RANGES_OF_A_RANK = 64;
-
+record Waves(Tiling tiling, int rowsARange) {
   /** Of a rank's owned vertices. */
   record Range(int from, int to) {}
 
@@ -27,9 +22,9 @@ record Waves(Tiling tiling, int rowsARange, int rangesOfAStream) {
    * Tiling#stretches}.
    */
   List<List<Range>> of(int rank, int[] stretches) {
-    int count =
-        Math.max(
-            enough(tiling.streams(), rangesOfAStream), enough(tiling.vertices(), RANGES_OF_A_RANK));
+    Partition streams = tiling.streams();
+    int longest = IntStream.range(0, streams.ranks()).map(streams::count).max().orElse(0);
+    int count = Math.ceilDiv(longest, rowsARange);
     List<List<Range>> waves = Stream.<List<Range>>generate(ArrayList::new).limit(count).toList();
     int first = tiling.vertices().first(rank);
     for (int i = 1; i < stretches.length; i++) {
@@ -40,10 +35,5 @@ record Waves(Tiling tiling, int rowsARange, int rangesOfAStream) {
       }
     }
     return waves;
-  }
-
-  private int enough(Partition rows, int rangesAWave) {
-    int most = IntStream.range(0, rows.ranks()).map(rows::count).max().orElse(0);
-    return Math.ceilDiv(most, rowsARange * rangesAWave);
   }
 }

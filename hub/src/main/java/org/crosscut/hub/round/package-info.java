@@ -6,11 +6,11 @@
  *   <li>{@code Layout} checks the uploads' headers, and {@code Tiling} deals their pages to ranks.
  *   <li>{@code Delivery} fetches a rank's {@code Parts} as they arrive, through a {@code Feed}. The
  *       rosters become {@code Ghosts}, and the pages the {@code Uploaded} edges.
- *   <li>Each far edge goes, {@code Reversed} and in {@code Waves}, to its other end's rank, and
- *       {@code Strips} of rows are written as their {@code NearParts} come: {@code MergedRows}
- *       deals all to {@code Piles} and then to rows, and joins {@code Twins}. The {@code Merged}
- *       graph then gets the banks' {@code Patches}. {@code Solving} runs all of this, and the
- *       solver.
+ *   <li>Each far edge goes, {@code Reversed} and in {@code Streams}, to its other end's rank, and
+ *       {@code Strips} of rows are written in {@code Waves} as their {@code NearParts} come: {@code
+ *       MergedRows} deals all to {@code Piles} and then to rows, and joins {@code Twins}. The
+ *       {@code Merged} graph then gets the banks' {@code Patches}. {@code Solving} runs all of
+ *       this, and the solver.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
  *   <li>{@code Screening} finds ring candidates, and {@code RingPost} has the banks score them.

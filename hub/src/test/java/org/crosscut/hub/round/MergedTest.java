@@ -36,6 +36,7 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
@@ -142,6 +143,31 @@ class MergedTest {
     }
   }
 
+  /** Its pairs would be near in one part and far in the other. */
+  @Test
+  void partsOfAPageThatDisagreeOnItsBlocksFail() {
+    split = Map.of(2, new int[] {0, 5, ROWS[2]});
+    Sealed other = uploads(0).get(2);
+    split = Map.of(2, new int[] {0, 30, ROWS[2]});
+    uploads = uploads(0);
+    int near = other.parts().size() - 1;
+    slot(2, Upload.partTopic(near)).complete(other.parts().get(near));
+    IntStream.range(0, BANKS).forEach(this::post);
+    FormatException found = assertThrows(FormatException.class, () -> merge(Team.SOLO));
+    assertEquals("the parts of page 0 of bank 2 disagree on its blocks", found.getMessage());
+  }
+
+  @Test
+  void aPairThatOneBankListsTwiceFails() {
+    int code = EntryCode.ofStep(3);
+    long[] keys = {7L << EntryCode.BITS | code, 7L << EntryCode.BITS | (code + 2)};
+    int[] start = new int[Graph.PAGE_ROWS + 1];
+    Arrays.fill(start, 1, start.length, keys.length);
+    assertThrows(
+        FormatException.class,
+        () -> new Twins().join(keys, 2, 0, start, new int[] {7, 7}, new int[] {code, code + 2}));
+  }
+
   /** Banks of release 0.6 send their inner pairs first. */
   @Test
   void andOfPagesInTwoLayers() {
@@ -189,26 +215,27 @@ class MergedTest {
     assertEquals(earlyPages + EdgePage.count(ROWS[0]), read.get());
   }
 
+  /** The first rank has the first bank's pages, and the last rank the last bank's. */
   @Test
-  void onlyTheLastWaveWaitsForABanksLastPage() {
+  void aRankSendsItsFarEdgesBeforeAnothersLastPageHasCome() {
     IntStream.range(0, BANKS).forEach(this::post);
-    String last = "0 " + Upload.partTopic(uploads.getFirst().parts().size() - 1);
+    List<byte[]> parts = uploads.getFirst().parts();
     CompletableFuture<byte[]> late = new CompletableFuture<>();
-    mail.put(last, late);
-    Tiling tiling = new Tiling(ROWS, 1);
-    Ghosts ghosts = new Ghosts(Team.SOLO, layout(), tiling, delivery(() -> {}));
-    List<List<Waves.Range>> waves =
-        new Waves(tiling, EdgePage.ROWS / 32, 8).of(0, tiling.stretches(0, v -> v));
-    try (Uploaded uploaded =
-        new Uploaded(
-            0, layout(), tiling, ghosts.tables(tiling), delivery(() -> {}), Progress.NONE)) {
-      List<Waves.Range> early =
-          waves.subList(0, waves.size() - 1).stream().flatMap(List::stream).toList();
-      early.forEach(rows -> uploaded.awaitFirst(rows.to() - 1));
-      assertTrue(early.size() > 5 * waves.getLast().size());
-      late.completeExceptionally(new Aborted("the read failed"));
-      assertThrows(Aborted.class, () -> uploaded.awaitFirst(ROWS[0] - 1));
-    }
+    mail.put("0 " + Upload.partTopic(layout().rosterPages(0)), late);
+    Progress releasing =
+        new Progress() {
+          @Override
+          public void stage(String name) {}
+
+          @Override
+          public Span span(String name) {
+            return () -> {
+              if (name.equals("far weights")) late.complete(parts.get(layout().rosterPages(0)));
+            };
+          }
+        };
+    LocalTeams.run(2, team -> Merged.of(SPEC, team, delivery(() -> {}), releasing));
+    assertTrue(late.isDone());
   }
 
   @Test
