@@ -50,7 +50,7 @@ final class Cores {
       Portrait core = core(found.isEmpty() ? seed : found.getLast().members, leastPart);
       if (core == null) break;
       found.add(core);
-      if (Ranking.strength(core) < PROMISING) break;
+      if (Ranking.score(core) < PROMISING) break;
     }
     return found;
   }

@@ -137,10 +137,10 @@ final class Depot {
         for (Path file : Disk.list(sample)) {
           if (!isWanted(nameOf(sample), file)) Files.delete(file);
         }
-        if (!isWanted(nameOf(sample), sample.resolve("."))) Files.delete(sample);
+        if (!isWanted(nameOf(sample), sample)) Files.delete(sample);
       }
     } catch (IOException e) {
-      LOG.info("files for groups are left for the next sweep: {}", e.toString());
+      LOG.debug("files for groups are left for the next sweep: {}", e.toString());
     }
   }
 
@@ -153,6 +153,7 @@ final class Depot {
     return groups != null
         && sample.equals(groups.sample())
         && (groups.state() == Grouped.State.PENDING
-            || Stripes.Span.of(nameOf(file)).findAny().isEmpty());
+            || Files.isDirectory(file)
+            || nameOf(file).startsWith(Piecework.PREFIX));
   }
 }

@@ -4,21 +4,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.crosscut.base.Halt;
 import org.crosscut.protocol.groups.GroupList;
-import org.crosscut.protocol.groups.Shape;
 import org.crosscut.spectral.groups.Grouping;
 
 /** A lot's groups, of which the strongest are cut down or extended to their {@link Cores}. */
 final class Findings {
   /** A piece of a chain, with its accounts' relatives, still keeps so much. */
   private static final double LEAST_KEPT_BY_A_SEED = 0.4;
-
-  /** The strength of the j-th group of a kind is halved once j is this share of the list. */
-  private static final double CROWD = 0.25;
 
   /** The share of an account's money that makes a payment between banks large. */
   private static final float LARGE = 0.35f;
@@ -31,26 +25,18 @@ final class Findings {
   /** {@code score} is 0 unless it may be listed. */
   record Found(Portrait seen, double score) {}
 
-  /** What makes groups look alike. */
-  private record Kind(Shape shape, boolean isSmall) {
-    static Kind of(Portrait group) {
-      return new Kind(group.shape, group.members.length <= 5);
-    }
-  }
-
   private Findings() {}
 
-  /**
-   * @param places the lot's even share of the list
-   * @param most how many may have a score
-   */
-  static List<Found> in(Lot lot, double places, int most) {
+  /** At most so many have a score, and they come first. */
+  static List<Found> in(Lot lot, int most) {
     int[] group = lot.group(_ -> true);
     List<Portrait> all = portraits(lot, group);
-    List<Found> found = new ArrayList<>(best(candidates(lot, group, all), places, most));
+    List<Found> found = new ArrayList<>();
     BitSet taken = new BitSet();
     BitSet broken = new BitSet();
-    for (Found each : found) {
+    for (Found each : candidates(lot, group, all)) {
+      if (found.size() == most || Arrays.stream(each.seen.members).anyMatch(taken::get)) continue;
+      found.add(each);
       for (int v : each.seen.members) {
         taken.set(v);
         if (group[v] != Grouping.NONE) broken.set(group[v]);
@@ -64,7 +50,9 @@ final class Findings {
     return found;
   }
 
-  /** The groups, their cores, and the cores around large payments between groups. */
+  /**
+   * The groups, their cores, and the cores around large payments between groups, strongest first.
+   */
   private static List<Found> candidates(Lot lot, int[] group, List<Portrait> all) {
     Cores cores = new Cores(lot);
     List<Portrait> seen = new ArrayList<>();
@@ -85,27 +73,9 @@ final class Findings {
       }
     }
     return seen.stream()
-        .map(each -> new Found(each, Ranking.strength(each)))
+        .map(each -> new Found(each, Ranking.score(each)))
         .filter(each -> each.score >= LEAST_SCORE)
         .sorted(Comparator.comparingDouble(each -> -each.score))
-        .toList();
-  }
-
-  /** No two share an account. Whatever is common tonight, such as households, counts for less. */
-  private static List<Found> best(List<Found> strongestFirst, double places, int most) {
-    BitSet taken = new BitSet();
-    Map<Kind, Integer> alike = new HashMap<>();
-    List<Found> best = new ArrayList<>();
-    for (Found each : strongestFirst) {
-      if (Arrays.stream(each.seen.members).anyMatch(taken::get)) continue;
-      Arrays.stream(each.seen.members).forEach(taken::set);
-      int before = alike.merge(Kind.of(each.seen), 1, Integer::sum) - 1;
-      best.add(new Found(each.seen, each.score / (1 + before / (CROWD * places))));
-    }
-    return best.stream()
-        .filter(each -> each.score >= LEAST_SCORE)
-        .sorted(Comparator.comparingDouble(each -> -each.score))
-        .limit(most)
         .toList();
   }
 

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * @param lot the number of lots, for the commons
  */
 record Piecework(Sample.Head head, int lot) {
+  /** Of its result's name. */
+  static final String PREFIX = "lot-";
+
   /** What a group of the commons must keep. It has not seen its accounts' other partners. */
   private static final double LEAST_KEPT_IN_COMMONS = 0.5;
 
@@ -59,7 +62,7 @@ record Piecework(Sample.Head head, int lot) {
   }
 
   static String file(int lot) {
-    return "lot-" + lot;
+    return PREFIX + lot;
   }
 
   boolean isCommons() {
@@ -150,7 +153,7 @@ record Piecework(Sample.Head head, int lot) {
   private List<Found> find(Lot own) {
     int places = GroupList.places(head.accounts());
     double share = isCommons() ? places : (double) places * own.size() / head.accounts();
-    return Findings.in(own, share, (int) Math.min(places, Math.ceil(SHARES_OF_THE_LIST * share)));
+    return Findings.in(own, (int) Math.min(places, Math.ceil(SHARES_OF_THE_LIST * share)));
   }
 
   private static byte glimpse(Found group) {

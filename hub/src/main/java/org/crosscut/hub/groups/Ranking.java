@@ -7,7 +7,7 @@ final class Ranking {
   private Ranking() {}
 
   /** From 0, for one that is never listed, to 1. */
-  static double strength(Portrait group) {
+  static double score(Portrait group) {
     double closed = Math.clamp((group.kept - 0.3) / 0.45, 0, 1);
     double broad = 1 - 2 / (1 + Math.min(group.links + 1, group.members.length));
     return closed

@@ -59,7 +59,7 @@ class FindingsTest {
 
     Lot lot = lot();
     Map<Shape, Set<Integer>> first = new EnumMap<>(Shape.class);
-    List<Findings.Found> found = Findings.in(lot, 400, 400);
+    List<Findings.Found> found = Findings.in(lot, 400);
     for (Findings.Found each : found.subList(0, planted.size())) {
       first.put(
           each.seen().shape,

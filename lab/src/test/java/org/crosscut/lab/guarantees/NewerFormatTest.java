@@ -177,7 +177,7 @@ class NewerFormatTest {
     for (Path file : Scene.files(data)) {
       if (!data.relativize(file)
           .toString()
-          .matches("(ledger|messages|rehearsal|sent|timelines)/.*|.*(probe|draft).*")) {
+          .matches("(groups|ledger|messages|rehearsal|sent|timelines)/.*|.*(probe|draft).*")) {
         hashes.put(file, ContentName.of(file));
       }
     }
