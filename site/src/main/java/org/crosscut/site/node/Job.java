@@ -265,6 +265,9 @@ final class Job<R> {
         } else if (!teamEnded.isDone() && !seats.equals(plan.seats())) {
           plan = plan.withSeats(seats);
           roll.follow(plan);
+        } else if (!teamEnded.isDone() && supervisor.hasRelieved(voter.node().config().name())) {
+          // All that the team tells other sites passes through its leader.
+          voter.log().giveWay("this machine is far slower than the others");
         }
       }
     }

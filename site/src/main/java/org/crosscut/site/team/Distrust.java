@@ -16,6 +16,7 @@ public final class Distrust {
   private static final int CHANCE_LOSSES = 3;
 
   private final Set<String> passedOver = new HashSet<>();
+  private final Set<String> slow = new HashSet<>();
   private final Map<String, Set<String>> partedFrom = new TreeMap<>();
   private final Map<Integer, List<Host>> tightLosses = new TreeMap<>();
   private final Appetite appetite = new Appetite();
@@ -60,6 +61,14 @@ public final class Distrust {
   /** Makes the node a last choice. */
   void passOver(String node) {
     passedOver.add(node);
+  }
+
+  void noteSlow(String node) {
+    slow.add(node);
+  }
+
+  boolean wasSlow(String node) {
+    return slow.contains(node);
   }
 
   boolean isPassedOver(String node) {

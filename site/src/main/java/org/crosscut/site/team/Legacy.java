@@ -15,7 +15,7 @@ import org.crosscut.net.mesh.Seat;
  * @param seats one for each rank, in order
  */
 public record Legacy(String team, List<Seat> seats) {
-  private static final String NOBODY = "its last node";
+  private static final String NOBODY = "a node of its team";
 
   /**
    * One seat that is running or has finished.
@@ -25,9 +25,9 @@ public record Legacy(String team, List<Seat> seats) {
   public record Piece(String team, int ranks, Seat seat, long taken) {}
 
   /**
-   * Of two seats that were racing, it has the one ahead. A rank that can be run again may be
-   * missing, if at least half of the team is there. Its seat is then at no node. That holds for a
-   * speaker, but not for a range, since the new leader would lack what it had sent.
+   * Of two seats that were racing, it has the one ahead, or else the newer. A rank that can be run
+   * again may be missing, if at least half of the team is there. Its seat is then at no node. That
+   * holds for a speaker, but not for a range, since the new leader would lack what it had sent.
    */
   public static Optional<Legacy> of(List<Piece> pieces, boolean hasSpeaker) {
     return pieces.stream()
@@ -46,7 +46,7 @@ public record Legacy(String team, List<Seat> seats) {
     int ranks = team.getFirst().ranks;
     Map<Integer, Seat> byRank = new TreeMap<>();
     team.stream()
-        .sorted(Comparator.comparingLong(Piece::taken))
+        .sorted(Comparator.comparingLong(Piece::taken).thenComparingInt(piece -> piece.seat.id()))
         .forEach(piece -> byRank.put(piece.seat.rank(), piece.seat));
     List<Integer> missing =
         IntStream.range(0, ranks).filter(rank -> !byRank.containsKey(rank)).boxed().toList();

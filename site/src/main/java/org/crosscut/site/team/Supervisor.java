@@ -203,7 +203,9 @@ public final class Supervisor {
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
     for (Host host : all().toList()) {
       Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
-      if (trouble != null) host.suffer(trouble, nowMillis);
+      if (trouble == null) continue;
+      host.suffer(trouble, nowMillis);
+      if (trouble.lasting() && !trouble.parted()) distrust.noteSlow(host.node());
     }
     ranges.watch(seatedRanges(), nowMillis);
     for (int rank = 0; rank < hosts.size(); rank++) {
@@ -214,6 +216,18 @@ public final class Supervisor {
         .map(host -> Ending.of(Kind.REFUSED, host.complaint(nowMillis)))
         .or(() ->
             deadline.missed(all().toList(), nowMillis).map(why -> Ending.of(Kind.ABORTED, why)));
+  }
+
+  /**
+   * Whether the node has been too slow in this round, and a new leader could go on with the team
+   * and without it.
+   */
+  public boolean hasRelieved(String node) {
+    boolean speakerIsRaced = site.hasSpeaker() && hosts.getFirst().size() == 2;
+    return distrust.wasSlow(node)
+        && hosts.stream().noneMatch(List::isEmpty)
+        && all().allMatch(host -> host.standing != null)
+        && all().skip(speakerIsRaced ? 1 : 0).noneMatch(host -> host.node().equals(node));
   }
 
   /** Why the team makes no progress, if it has made none for long. */

@@ -1,6 +1,8 @@
 package org.crosscut.site.team;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +73,30 @@ class RangesTest implements Supervisor.Site {
     assertEquals(List.of("leader", "b", "d"), many.seats().stream().map(Seat::node).toList());
     many.ended(4, Ending.done(0));
     assertEquals(Optional.of(Ending.done(0)), many.step(1));
+  }
+
+  @Test
+  void aLeaderThatCrawlsIsRelievedOnceAnotherSpeakerRunsWhichTheNextLeaderKeeps() {
+    for (long now = 0; now <= Crawl.LASTING_MILLIS; now += 250) {
+      supervisor.hear(working(0, new Demand(4 * now, now)), now);
+      supervisor.hear(working(1, new Demand(4 * now, 4 * now)), now);
+      supervisor.hear(working(2, new Demand(4 * now, 4 * now)), now);
+      supervisor.step(now);
+      assertFalse(supervisor.hasRelieved("leader"));
+    }
+    Seat heir = new Seat(3, 0, "a");
+    assertEquals(List.of(SPEAKER, heir, FIRST, SECOND), supervisor.seats());
+    supervisor.hear(working(heir.id(), Demand.NONE), Crawl.LASTING_MILLIS);
+    assertTrue(supervisor.hasRelieved("leader"));
+
+    List<Legacy.Piece> pieces =
+        supervisor.seats().reversed().stream().map(s -> new Legacy.Piece("t", 3, s, 0)).toList();
+    assertEquals(List.of(heir, FIRST, SECOND), Legacy.of(pieces, true).orElseThrow().seats());
+  }
+
+  private static Standing working(int seat, Demand demand) {
+    Headway none = new Headway(0, List.of(0, 0, 0), null);
+    return new Standing(seat, none, false, true, 0, false, Motion.MOVING, demand, null, null);
   }
 
   @Test
