@@ -38,6 +38,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   private final Juror juror;
   private final FormerMembers former;
   private final CompletableFuture<Jury> jury = new CompletableFuture<>();
+
+  /** A smaller round is replayed in seconds, and with no new attempt. */
+  private static final long NEW_DEAL_ACCOUNTS = 100_000_000;
+
+  /** Lowers that, for tests. */
+  private static final String NEW_DEAL_PROPERTY = "crosscut.newDealAccounts";
+
   private final RoundState<HubState> rounds;
 
   HubRole(NodeConfig config, MarkBook marks, Juror juror, FormerMembers former) {
@@ -121,8 +128,10 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   }
 
   @Override
-  public Set<String> earlyStages() {
-    return Set.of("sparsify", "merge");
+  public Set<String> earlyStages(long accounts) {
+    return accounts < Long.getLong(NEW_DEAL_PROPERTY, NEW_DEAL_ACCOUNTS)
+        ? Set.of()
+        : Set.of("sparsify", "merge");
   }
 
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */

@@ -94,6 +94,7 @@ public final class FaultBench {
             "-XX:ActiveProcessorCount=" + cores,
             "-Dcrosscut.threads=" + cores,
             "-D" + Node.DIVIDED_PROPERTY + "=1",
+            "-Dcrosscut.newDealAccounts=1",
             "-Dcrosscut.longUploadEdges=1");
     this.machines = new Machines(bed.cluster(), cores);
   }

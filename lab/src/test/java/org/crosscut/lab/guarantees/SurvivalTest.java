@@ -1,6 +1,9 @@
 package org.crosscut.lab.guarantees;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
@@ -40,7 +44,11 @@ class SurvivalTest {
   static void publish(@TempDir Path folder) {
     hosts = new HostFaults(folder);
     Dataset dataset = Scene.payments(2000, 2);
-    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3).withHalfApart(0), hosts.jvmOption());
+    scene =
+        new Scene(
+            ClusterSpec.of(dataset.bankNames(), 3).withHalfApart(0),
+            hosts.jvmOption(),
+            "-Dcrosscut.newDealAccounts=1");
     cluster = scene.cluster();
     scene.ingest(dataset, 0);
     scene.round();
@@ -127,6 +135,45 @@ class SurvivalTest {
     }
     assertNotEquals(List.of(first), scene.leaderOf("bank1").team());
     cluster.awaitHealthy(PATIENCE);
+  }
+
+  @Test
+  void aHubThatLosesAVoterEarlyDealsItsWorkOutOverTheOthers() {
+    String leader = scene.leaderOf("hub").node();
+    String follower =
+        scene.client().hub().nodes().stream()
+            .filter(n -> !n.equals(leader))
+            .findAny()
+            .orElseThrow();
+    String story = killAtHub(follower, "merge");
+    assertTrue(story.contains("rank=1/2 stage=labels"), story);
+  }
+
+  @Test
+  void aHubThatLosesItsLeaderLateRunsOnlyThatRankAgain() {
+    String story = killAtHub(scene.leaderOf("hub").node(), "refine at banks");
+    assertTrue(story.contains("runs rank 0 again"), story);
+    assertFalse(story.contains(".2 runs on"), story);
+  }
+
+  /** Returns what all nodes have logged of that round. */
+  private static String killAtHub(String node, String stage) {
+    Map<String, Integer> logged =
+        cluster.nodes().stream().collect(toMap(each -> each, each -> scene.log(each).length()));
+    hosts.holdAtStage(node, stage);
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    try {
+      assertTrue(Tasks.await(PATIENCE, () -> hosts.isHeldAt(node, stage)));
+      cluster.kill(node);
+      scene.client().awaitRound(round, Reporter.SILENT);
+    } finally {
+      hosts.holdAtStage(node, "");
+      cluster.launch(node);
+    }
+    cluster.awaitHealthy(PATIENCE);
+    return logged.entrySet().stream()
+        .map(each -> scene.log(each.getKey()).substring(each.getValue()))
+        .collect(joining());
   }
 
   @Test

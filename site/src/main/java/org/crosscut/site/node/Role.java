@@ -68,7 +68,7 @@ public interface Role<S extends SiteState, E, R> extends Machine {
    * The stages in which a team that loses a node is better dealt out anew. Nothing that it sends
    * until their end may depend on its size.
    */
-  default Set<String> earlyStages() {
+  default Set<String> earlyStages(long accounts) {
     return Set.of();
   }
 

@@ -202,10 +202,12 @@ public final class Supervisor {
     }
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
     for (Host host : all().toList()) {
-      Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
+      Trouble trouble =
+          Trouble.of(host, blamed.get(host), this::worthLeaving, distrust.mayDealAnew(), nowMillis);
       if (trouble == null) continue;
       host.suffer(trouble, nowMillis);
-      if (trouble.lasting() && !trouble.parted()) distrust.noteSlow(host.node());
+      if (trouble.millis() >= Pulse.LOST_MILLIS && !trouble.parted())
+        distrust.noteSlow(host.node());
     }
     ranges.watch(seatedRanges(), nowMillis);
     for (int rank = 0; rank < hosts.size(); rank++) {

@@ -14,7 +14,11 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
   static final Trouble NONE = new Trouble("", 0, false, false);
 
   static @Nullable Trouble of(
-      Host host, Partings.@Nullable Blame blame, Predicate<Host> worthLeaving, long nowMillis) {
+      Host host,
+      Partings.@Nullable Blame blame,
+      Predicate<Host> worthLeaving,
+      boolean isEarly,
+      long nowMillis) {
     String node = host.node();
     if (blame != null) {
       boolean lasting = blame.millis() >= Partings.PARTED_MILLIS + Pulse.LOST_MILLIS;
@@ -33,7 +37,8 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
     }
     if (!host.done() && host.crawl.millis() >= Crawl.LASTING_MILLIS) {
       String reason = node + " is far slower than the others";
-      return new Trouble(reason, host.crawl.millis(), worthLeaving.test(host), false);
+      // Later, even a crawl ends sooner than a new attempt would.
+      return new Trouble(reason, host.crawl.millis(), isEarly && worthLeaving.test(host), false);
     }
     long silentMillis = host.pulse.silentMillis(nowMillis);
     return silentMillis >= Pulse.SUSPECT_MILLIS
