@@ -58,6 +58,7 @@ import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Phase;
 import org.crosscut.upgrade.OldData;
 import org.jspecify.annotations.Nullable;
 
@@ -316,6 +317,14 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       // The round has just ended, or a damaged file is being mended.
     }
     return BankNeeds.of(accounts, ownShare, pairs, searches, spec.level(), districts.getAsInt());
+  }
+
+  @Override
+  public Phase phaseOf(String stage, long accounts) {
+    return switch (stage) {
+      case "labels", "refine", "sums", "rings", "score at hub" -> Phase.LAST;
+      default -> Phase.MIDDLE;
+    };
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Levels;
@@ -29,6 +28,7 @@ import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** The hub's log, which holds only rounds, and its leader's computation. */
@@ -128,10 +128,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   }
 
   @Override
-  public Set<String> earlyStages(long accounts) {
-    return accounts < Long.getLong(NEW_DEAL_PROPERTY, NEW_DEAL_ACCOUNTS)
-        ? Set.of()
-        : Set.of("sparsify", "merge");
+  public Phase phaseOf(String stage, long accounts) {
+    boolean isLarge = accounts >= Long.getLong(NEW_DEAL_PROPERTY, NEW_DEAL_ACCOUNTS);
+    return switch (stage) {
+      case "sparsify", "merge" -> isLarge ? Phase.EARLY : Phase.MIDDLE;
+      case "refine at banks", "ids and cuts", "score" -> Phase.LAST;
+      default -> Phase.MIDDLE;
+    };
   }
 
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */

@@ -127,7 +127,12 @@ final class Job<R> {
     Roll roll = crew.roll();
     Needs needs = voter.role().needs(spec, accounts);
     Staffing staffing =
-        new Staffing(voter.node(), roll, spec.round(), needs, voter.role().earlyStages(accounts));
+        new Staffing(
+            voter.node(),
+            roll,
+            spec.round(),
+            needs,
+            stage -> voter.role().phaseOf(stage, accounts));
     Optional<Legacy> legacy = staffing.inherit(since, teamEnded::isDone);
     if (legacy.isEmpty() && attempt.number() > 1) courier.wantAll();
     List<String> nodes =

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.net.raft.Machine;
@@ -16,6 +15,7 @@ import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Phase;
 
 /**
  * What makes a voter a bank's or the hub's. The leader briefs each rank, the ranks run their {@link
@@ -64,13 +64,8 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   /** What a round on this many accounts asks of the site. It must be quick. */
   Needs needs(RoundSpec spec, long accounts);
 
-  /**
-   * The stages in which a team that loses a node is better dealt out anew. Nothing that it sends
-   * until their end may depend on its size.
-   */
-  default Set<String> earlyStages(long accounts) {
-    return Set.of();
-  }
+  /** That of a rank's stage, in a round on this many accounts. */
+  Phase phaseOf(String stage, long accounts);
 
   /** What a quick look at the site's data shows of an open round's graph, with no team. */
   default Vertices sureVertices(long round) {

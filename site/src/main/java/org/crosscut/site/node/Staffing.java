@@ -2,8 +2,8 @@ package org.crosscut.site.node;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
 import org.crosscut.net.mesh.Seat;
@@ -15,6 +15,7 @@ import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Lineup.Candidate;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Phase;
 import org.crosscut.site.team.Pulse;
 import org.crosscut.site.team.Shortfall;
 import org.crosscut.site.team.Supervisor;
@@ -37,15 +38,15 @@ final class Staffing implements Supervisor.Site {
   private final Roll roll;
   private final long round;
   private final Needs estimate;
-  private final Set<String> earlyStages;
+  private final Function<String, Phase> phases;
 
   private final Builds builds;
   private String build = "";
   private Needs needs;
   private int ranks;
 
-  Staffing(Node node, Roll roll, long round, Needs needs, Set<String> earlyStages) {
-    this.earlyStages = earlyStages;
+  Staffing(Node node, Roll roll, long round, Needs needs, Function<String, Phase> phases) {
+    this.phases = phases;
     this.node = node;
     this.roll = roll;
     this.round = round;
@@ -137,8 +138,8 @@ final class Staffing implements Supervisor.Site {
   }
 
   @Override
-  public boolean isEarly(String stage) {
-    return earlyStages.contains(stage);
+  public Phase phaseOf(String stage) {
+    return phases.apply(stage);
   }
 
   @Override

@@ -23,15 +23,15 @@ public final class Distrust {
   private boolean wasEarly;
   private boolean wasLate;
 
-  /** Notes whether a seat is in a stage that {@link Supervisor.Site#isEarly}. */
-  void noteStage(boolean isEarly) {
-    wasEarly |= isEarly;
-    wasLate |= !isEarly;
+  /** Notes that of a seat. */
+  void notePhase(Phase phase) {
+    wasEarly |= phase == Phase.EARLY;
+    wasLate |= phase != Phase.EARLY;
   }
 
   /**
-   * Whether the next team may have another size. One that has been past the early stages may have
-   * sent other sites what depends on its size.
+   * Whether the next team may have another size. One that has been past {@link Phase#EARLY} may
+   * have sent other sites what depends on its size.
    */
   public boolean mayDealAnew() {
     return wasEarly && !wasLate;

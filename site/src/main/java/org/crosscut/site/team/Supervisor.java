@@ -69,9 +69,8 @@ public final class Supervisor {
       return false;
     }
 
-    /** Whether a smaller team that starts again would overtake one that has got to this stage. */
-    default boolean isEarly(String stage) {
-      return false;
+    default Phase phaseOf(String stage) {
+      return Phase.MIDDLE;
     }
 
     /** For the log. */
@@ -197,8 +196,12 @@ public final class Supervisor {
     Map<String, Long> load = load();
     for (Host host : all().toList()) {
       host.watch(nowMillis);
-      host.crawl.compareWith(peersOf(host, load));
-      host.stage().map(site::isEarly).ifPresent(distrust::noteStage);
+      Optional<Phase> phase = host.stage().map(site::phaseOf);
+      phase.ifPresent(distrust::notePhase);
+      // Any node would be as short of memory with two seats.
+      boolean isExcused =
+          phase.orElse(null) == Phase.LAST || load.getOrDefault(host.node(), 0L) > 1;
+      host.crawl.compareWith(isExcused ? List.of() : peersOf(host));
     }
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
     for (Host host : all().toList()) {
@@ -329,12 +332,8 @@ public final class Supervisor {
     return hosts.stream().flatMap(seats -> seats.stream().limit(1)).filter(this::isRange).toList();
   }
 
-  /**
-   * A few, so that a large team's step stays short. A speaker's work is no measure for others. A
-   * node with two seats has none, since any node would be as short of memory.
-   */
-  private List<Crawl> peersOf(Host host, Map<String, Long> load) {
-    if (load.getOrDefault(host.node(), 0L) > 1) return List.of();
+  /** A few, so that a large team's step stays short. A speaker's work is no measure for others. */
+  private List<Crawl> peersOf(Host host) {
     return all()
         .filter(other -> !other.node().equals(host.node()))
         .filter(other -> !site.hasSpeaker() || isRange(other))

@@ -16,7 +16,8 @@
  *       spares run the ranks that are in trouble. {@code Partings} finds nodes that have lost each
  *       other, {@link org.crosscut.site.team.Stillness} a seat that gets nowhere, and {@code
  *       Deadline} a team whose steps do not end. {@code Crawl} finds a slow machine by its {@link
- *       org.crosscut.site.team.Demand}, and {@code Ranges} watches a bank's ranges.
+ *       org.crosscut.site.team.Demand}, and {@code Ranges} watches a bank's ranges. The remedy
+ *       depends on the {@link org.crosscut.site.team.Phase}.
  * </ul>
  */
 package org.crosscut.site.team;

@@ -186,13 +186,13 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"early", "late"})
+  @ValueSource(strings = {"EARLY", "MIDDLE"})
   void aNodeRunsASecondRankOnlyWhenTheTeamHasDoneMuch(String stage) {
     spares = List.of(new Supervisor.Spare("a", 2, false, false));
-    supervisor.hear(working(0, Demand.NONE, "early"), 0);
+    supervisor.hear(working(0, Demand.NONE, "EARLY"), 0);
     supervisor.hear(working(1, Demand.NONE, stage), 0);
     pulse("b").refused();
-    boolean early = isEarly(stage);
+    boolean early = phaseOf(stage) == Phase.EARLY;
     assertEquals(early ? aborted("b does not answer") : Optional.empty(), supervisor.step(0));
     assertEquals(early, distrust.mayDealAnew());
   }
@@ -200,18 +200,19 @@ class SupervisorTest implements Supervisor.Site {
   /** The first seat works for 2 s, and then waits for the second. */
   @ParameterizedTest
   @CsvSource({
-    "90, 22, 60, true",
-    "90, 22, 7, false",
-    "90, 50, 60, false",
-    "22, 22, 60, false",
+    "90, 22, 60, MIDDLE, true",
+    "90, 22, 60, LAST, false",
+    "90, 22, 7, MIDDLE, false",
+    "90, 50, 60, MIDDLE, false",
+    "22, 22, 60, MIDDLE, false",
   })
   void aSeatCrawlsIfItLongGetsFarLessOfItsCoresThanAnother(
-      int firstPercent, int secondPercent, int seconds, boolean raced) {
+      int firstPercent, int secondPercent, int seconds, String stage, boolean raced) {
     long racedMillis = -1;
     for (long now = 0; now <= seconds * 1000L && racedMillis < 0; now += 250) {
       long worked = Math.min(now, 2000);
-      supervisor.hear(working(0, new Demand(4 * worked, worked * firstPercent / 25), "late"), now);
-      supervisor.hear(working(1, new Demand(4 * now, now * secondPercent / 25), "late"), now);
+      supervisor.hear(working(0, new Demand(4 * worked, worked * firstPercent / 25), stage), now);
+      supervisor.hear(working(1, new Demand(4 * now, now * secondPercent / 25), stage), now);
       assertEquals(Optional.empty(), supervisor.step(now));
       if (supervisor.seats().contains(new Seat(2, 1, "c"))) racedMillis = now;
     }
@@ -244,8 +245,8 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   @Override
-  public boolean isEarly(String stage) {
-    return stage.equals("early");
+  public Phase phaseOf(String stage) {
+    return Phase.valueOf(stage);
   }
 
   @Override
