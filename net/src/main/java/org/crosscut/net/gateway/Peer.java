@@ -138,6 +138,8 @@ final class Peer {
           if (voter.node().equals(node)) forget(earlier);
         });
     calls.remove(session);
+    // A call may have rung for all of an election.
+    session.resetSilence();
     voters.put(session, new Voter(node, null));
     introduce(session);
     return session;
