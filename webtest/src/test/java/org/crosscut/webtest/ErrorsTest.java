@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
 import org.crosscut.client.http.Reply;
@@ -90,15 +91,15 @@ class ErrorsTest {
   @Test
   void aGzipBatchIsItsPlainText() throws IOException {
     Caller bank = cluster.at("bank0");
-    Request plain = batch("zipped", "bank0,x,bank0,x,1");
-    byte[] zipped = gzip(plain.body());
+    byte[] plain = Objects.requireNonNull(batch("zipped", "bank0,x,bank0,x,1").body());
+    byte[] zipped = gzip(plain);
     Reply cut = bank.expect(400, encoded("gzip", Arrays.copyOf(zipped, zipped.length - 1)));
     assertTrue(cut.detail().contains("whole gzip"), cut.detail());
     assertTrue(bank.expect(400, encoded("br", new byte[9])).detail().contains("Encoding: br"));
     bank.expect(413, encoded("gzip", gzip(new byte[2 * Intake.MAX_BATCH_BYTES])));
     Reply first = bank.expect(200, encoded("gzip", zipped));
     assertEquals("1", Caller.fields(first.json(), "owned"));
-    assertEquals(first.text(), bank.expect(200, encoded("UTF-8", plain.body())).text());
+    assertEquals(first.text(), bank.expect(200, encoded("UTF-8", plain)).text());
   }
 
   private static Request encoded(String coding, byte[] body) {
