@@ -31,9 +31,11 @@ import org.crosscut.base.codec.Envelope;
  * <p>A run has a <em>cell</em> for each target that it could have, row after row. A gap counts the
  * cells without an edge before one with an edge. The last block may end on a later page, and is
  * taken to end at most {@link #MOST_REACH} rows after this one.
+ *
+ * @param nearEdges how many the near part has
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record SplitPage(byte[] far, byte[] near) {
+public record SplitPage(byte[] far, byte[] near, int nearEdges) {
   public static final int MOST_REACH = 16 * EdgePage.ROWS;
 
   static final String EARLY = "edge-early";
@@ -48,12 +50,19 @@ public record SplitPage(byte[] far, byte[] near) {
   private static SplitPage of(EdgePage page, long[] earlySteps, int[] blockStarts, int targets) {
     Writer writer = new Writer(page, blockStarts, targets);
     byte[] near = writer.nextRun(true);
+    int nearEdges = writer.listed;
     ByteWriter early = new ByteWriter();
     Writer.writeSteps(earlySteps, earlySteps.length, early);
     return new SplitPage(
         Envelope.seal(
             FAR, 1, writer.blocks, writer.nextRun(true), writer.nextRun(true), early.toArray()),
-        Envelope.seal(NEAR, 1, writer.blocks, near));
+        Envelope.seal(NEAR, 1, writer.blocks, near),
+        nearEdges);
+  }
+
+  /** A row's near edges are those with targets below this. */
+  public static int nearEnd(int row, int blockEnd) {
+    return (int) Math.min(blockEnd, (row | EdgePage.ROWS - 1) + 1L + MOST_REACH);
   }
 
   /** The early part with these pairs, but for any near ones. */
@@ -154,6 +163,9 @@ public record SplitPage(byte[] far, byte[] near) {
 
     private int written;
 
+    /** The last run's edges. */
+    private int listed;
+
     Writer(EdgePage page, int[] blockStarts, int targets) {
       int end = page.firstRow() + page.rows();
       int[] runs = LabelRuns.starts(blockStarts, page.firstRow(), end);
@@ -181,6 +193,7 @@ public record SplitPage(byte[] far, byte[] near) {
 
     byte[] nextRun(boolean withSteps) {
       int count = listCells();
+      listed = count;
       Arrays.fill(high, ++written == 1 ? rows : targets);
       long any = 0;
       for (int e = count - 1; e >= 0; e--) {
@@ -212,18 +225,26 @@ public record SplitPage(byte[] far, byte[] near) {
       int[] start = page.start();
       int[] target = page.target();
       int[] step = page.step();
-      Hoist.arrays(start, target, step, gaps, steps);
+      long[] cells = gaps;
+      long[] listedSteps = steps;
+      int[] nexts = next;
+      int[] lows = low;
+      int[] highs = high;
+      Hoist.arrays(start, target, step, cells, listedSteps);
+      Hoist.arrays(nexts, lows, highs);
       int count = 0;
       long before = 0;
-      for (int i = 0; i < next.length; i++) {
-        int e = next[i];
-        for (int end = start[i + 1]; e < end && target[e] < high[i]; e++) {
-          gaps[count] = target[e] < low[i] ? -1 : before + target[e] - low[i];
-          steps[count++] = step[e];
+      for (int i = 0; i < nexts.length; i++) {
+        int e = nexts[i];
+        int least = lows[i];
+        int limit = highs[i];
+        for (int end = start[i + 1]; e < end && target[e] < limit; e++) {
+          cells[count] = before + target[e] - least | target[e] - least >> 31;
+          listedSteps[count++] = step[e];
         }
-        next[i] = e;
-        before += high[i] - low[i];
-        low[i] = high[i];
+        nexts[i] = e;
+        before += limit - least;
+        lows[i] = limit;
       }
       return count;
     }

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -31,7 +32,16 @@ final class Pages {
   private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
 
   /** A file's entries of some kinds. */
-  record Source(Pairs file, int kinds) {}
+  record Source(Pairs file, int kinds, Filter filter) {
+    Source(Pairs file, int kinds) {
+      this(file, kinds, (size, _, _, _) -> size);
+    }
+  }
+
+  /** Leaves some of so many edges, whose ends are seats, and returns how many. */
+  interface Filter {
+    int keepInPlace(int size, int[] one, int[] other, float[] weight);
+  }
 
   /**
    * How the vertices are seated.
@@ -41,6 +51,43 @@ final class Pages {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Seats(int rows, int[] ofVertex, IntUnaryOperator rowsBefore) {}
+
+  /** A tile's edges, by page from its first. They come in blocks, so that none is ever copied. */
+  private static final class Dealt {
+    private static final int BLOCK = 8 * Tile.CHUNK;
+
+    private final List<List<Counts.Range>> full;
+    private final long[][] blocks;
+    private final int[] sizes;
+
+    Dealt(int pages) {
+      full = Stream.<List<Counts.Range>>generate(ArrayList::new).limit(pages).toList();
+      blocks = new long[pages][0];
+      sizes = new int[pages];
+    }
+
+    void add(int size, int[] row, int firstPage, long[] keys) {
+      long[][] open = blocks;
+      int[] next = sizes;
+      for (int page = 0; page < open.length; page++) {
+        if (next[page] + size <= open[page].length) continue;
+        end(page);
+        open[page] = new long[BLOCK];
+      }
+      Hoist.arrays(row, keys, open, next);
+      for (int i = 0; i < size; i++) {
+        int page = (row[i] >>> EdgePage.ROW_BITS) - firstPage;
+        open[page][next[page]++] = keys[i];
+      }
+    }
+
+    /** Returns all of a page's. */
+    List<Counts.Range> end(int page) {
+      full.get(page).add(new Counts.Range(blocks[page], 0, sizes[page]));
+      sizes[page] = 0;
+      return full.get(page);
+    }
+  }
 
   /** One page's edges so far. */
   private static final class Draft {
@@ -116,38 +163,32 @@ final class Pages {
   /** Adds a tile's edges to this range's pages, and returns those that are then whole. */
   private int[] file(int tile) {
     if (pagesOf(tile).noneMatch(this::isMine)) return new int[0];
-    LongArrayList[] byPage = keys(tile);
+    Dealt byPage = keys(tile);
     int first = firstRow[tile] / EdgePage.ROWS;
     IntPredicate endsPage =
         page -> {
           Draft draft = drafts[page];
           synchronized (draft) {
-            LongArrayList keys = byPage[page - first];
-            draft.keys.add(new Counts.Range(keys.elements(), 0, keys.size()));
+            draft.keys.addAll(byPage.end(page - first));
             return --draft.tilesLeft == 0;
           }
         };
     return pagesOf(tile).filter(this::isMine).filter(endsPage).toArray();
   }
 
-  /** By page, from the tile's first. */
-  private LongArrayList[] keys(int index) {
-    LongArrayList[] byPage = new LongArrayList[(int) pagesOf(index).count()];
-    int entries =
-        sources.stream().mapToInt(its -> its.file.read(index, t -> t.entries(its.kinds))).sum();
-    Arrays.setAll(byPage, _ -> new LongArrayList(entries / byPage.length + Tile.CHUNK));
+  private Dealt keys(int index) {
+    Dealt byPage = new Dealt((int) pagesOf(index).count());
+
     long[] keys = new long[Tile.CHUNK];
     int firstPage = firstRow[index] / EdgePage.ROWS;
     for (Source source : sources) {
       try (Tile tile = source.file.open(index)) {
         while (tile.next(source.kinds)) {
-          int size = tile.size();
-          Columns.lookUp(size, seats.ofVertex, tile.near, tile.near);
-          Columns.lookUp(size, seats.ofVertex, tile.far, tile.far);
+          Columns.lookUp(tile.size(), seats.ofVertex, tile.near, tile.near);
+          Columns.lookUp(tile.size(), seats.ofVertex, tile.far, tile.far);
+          int size = source.filter.keepInPlace(tile.size(), tile.near, tile.far, tile.weight);
           keys(size, tile.near, tile.far, tile.weight, keys);
-          for (int i = 0; i < size; i++) {
-            byPage[(tile.near[i] >>> EdgePage.ROW_BITS) - firstPage].add(keys[i]);
-          }
+          byPage.add(size, tile.near, firstPage, keys);
         }
       }
     }
@@ -175,10 +216,11 @@ final class Pages {
       int page = pagesOf(tile).findFirst().orElse(-1);
       if (page < 0 || isMine(page)) continue;
       LongArrayList message = toEachRank[drafts[page].rank];
-      LongArrayList keys = keys(tile)[0];
-      message.add(page);
-      message.add(keys.size());
-      message.addAll(keys);
+      for (Counts.Range keys : keys(tile).end(0)) {
+        message.add(page);
+        message.add(keys.to());
+        message.addElements(message.size(), keys.keys(), 0, keys.to());
+      }
     }
     long[][] messages =
         Arrays.stream(toEachRank).map(LongArrayList::toLongArray).toArray(long[][]::new);

@@ -12,11 +12,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -24,6 +24,8 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Owners;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Pairs;
@@ -127,32 +129,53 @@ final class Uploading implements Previews {
       return WHOLE;
     }
     UploadTerms.Pages form = hasLeftEarly ? SPLIT_EARLY : SPLIT;
-    Map<Integer, byte[]> near = new ConcurrentSkipListMap<>();
     send(
-        whole(kept),
+        List.of(
+            new Pages.Source(kept, Tile.LATER | Tile.GHOSTS),
+            new Pages.Source(kept, Tile.INSIDE, only(false))),
         form.parts() - 2,
         Upload::partTopic,
-        page -> {
-          SplitPage split = split(page);
-          near.put(numberOf(page), split.near());
-          return split.far();
-        });
-    // No near part may overtake the other range's far ones, without which the hub writes no row.
+        page -> split(page, 0).far());
+    // No near part may overtake another range's far ones, without which the hub writes no row.
     var _ = Collectives.sum(post.team(), 0L);
-    List<Map.Entry<Integer, byte[]>> held = List.copyOf(near.entrySet());
-    int first = parts(form.parts() - 1);
-    sent.addAll(
-        Parallel.map(
-            held.size(),
-            i -> send(Upload::partTopic, first + held.get(i).getKey(), held.get(i).getValue())));
+    send(
+        List.of(new Pages.Source(kept, Tile.INSIDE, only(true))),
+        form.parts() - 1,
+        Upload::partTopic,
+        page -> split(page, page.target().length).near());
     return form;
   }
 
-  private SplitPage split(EdgePage page) {
+  /** No block is in two tiles, so only edges inside one can be near. */
+  private Pages.Filter only(boolean near) {
+    int[] starts = post.map().blockStarts();
+    Owners blockOf = new Owners(new Partition(starts));
+    int ifFar = near ? 0 : 1;
+    return (size, one, other, weight) -> {
+      Hoist.arrays(one, other, weight, starts, blockOf);
+      int kept = 0;
+      for (int i = 0; i < size; i++) {
+        int row = Math.min(one[i], other[i]);
+        int target = one[i] ^ other[i] ^ row;
+        one[kept] = row;
+        other[kept] = target;
+        weight[kept] = weight[i];
+        kept += target - SplitPage.nearEnd(row, starts[blockOf.of(row) + 1]) >>> 31 ^ ifFar;
+      }
+      return kept;
+    };
+  }
+
+  /** Of a page with only near edges, or none. */
+  private SplitPage split(EdgePage page, int nearEdges) {
     byte[] before = early.remove(numberOf(page));
-    return before == null
-        ? SplitPage.of(page, post.map().blockStarts(), post.map().seats())
-        : SplitPage.after(before, page, post.map().blockStarts(), post.map().seats());
+    SplitPage split =
+        before == null
+            ? SplitPage.of(page, post.map().blockStarts(), post.map().seats())
+            : SplitPage.after(before, page, post.map().blockStarts(), post.map().seats());
+    if (split.nearEdges() != nearEdges)
+      throw new IllegalStateException("an edge is in the wrong part of its page");
+    return split;
   }
 
   private void sendWhole(Pairs kept, IntFunction<String> topic) {
