@@ -154,16 +154,21 @@ public record SplitPage(byte[] far, byte[] near, int nearEdges) {
     private final long[] gaps;
     private final long[] steps;
 
-    // By row: its first edge and its first target that no run has had.
-    private final int[] next;
+    /** By edge. */
+    private final int[] row;
+
+    /** By row, its first target that no run has had. */
     private final int[] low;
+
+    /** By row, the cell that the target 0 would have in the present run. */
+    private final long[] base;
 
     /** By row, where the next run ends. */
     private final int[] high;
 
     private int written;
 
-    /** The last run's edges. */
+    /** The edges of all runs so far. */
     private int listed;
 
     Writer(EdgePage page, int[] blockStarts, int targets) {
@@ -184,23 +189,24 @@ public record SplitPage(byte[] far, byte[] near, int nearEdges) {
       this.rows = blockStarts[blockStarts.length - 1];
       this.targets = targets;
       this.page = page;
-      this.gaps = new long[page.start()[page.rows()]];
+      this.gaps = new long[page.start()[page.rows()] + 1];
       this.steps = new long[gaps.length];
-      this.next = Arrays.copyOf(page.start(), page.rows());
+      this.row = rowsOfEdges(page.start(), page.rows());
+      this.base = new long[page.rows()];
       this.low = new int[page.rows()];
       Arrays.setAll(low, i -> page.firstRow() + i + 1);
     }
 
     byte[] nextRun(boolean withSteps) {
       int count = listCells();
-      listed = count;
+      listed += count;
       Arrays.fill(high, ++written == 1 ? rows : targets);
       long any = 0;
       for (int e = count - 1; e >= 0; e--) {
         gaps[e] -= e == 0 ? 0 : gaps[e - 1] + 1;
         any |= gaps[e];
       }
-      if (any < 0 || (written == RowCoder.RUNS && !isAllWritten())) {
+      if (any < 0 || (written == RowCoder.RUNS && listed < page.start()[page.rows()])) {
         throw new IllegalArgumentException("a row's targets must ascend within the bank's");
       }
       ByteWriter out = new ByteWriter(4 * count + 256);
@@ -221,36 +227,39 @@ public record SplitPage(byte[] far, byte[] near, int nearEdges) {
       SymbolColumn.write(steps, count, out.writeSignedVarLong(usual));
     }
 
-    private int listCells() {
-      int[] start = page.start();
-      int[] target = page.target();
-      int[] step = page.step();
-      long[] cells = gaps;
-      long[] listedSteps = steps;
-      int[] nexts = next;
-      int[] lows = low;
-      int[] highs = high;
-      Hoist.arrays(start, target, step, cells, listedSteps);
-      Hoist.arrays(nexts, lows, highs);
-      int count = 0;
-      long before = 0;
-      for (int i = 0; i < nexts.length; i++) {
-        int e = nexts[i];
-        int least = lows[i];
-        int limit = highs[i];
-        for (int end = start[i + 1]; e < end && target[e] < limit; e++) {
-          cells[count] = before + target[e] - least | target[e] - least >> 31;
-          listedSteps[count++] = step[e];
-        }
-        nexts[i] = e;
-        before += limit - least;
-        lows[i] = limit;
-      }
-      return count;
+    private static int[] rowsOfEdges(int[] start, int rows) {
+      int[] row = new int[start[rows] + 1];
+      for (int i = 1; i < rows; i++) row[start[i]] = i;
+      for (int e = 0, last = 0; e < row.length; e++) row[e] = last = Math.max(last, row[e]);
+      return row;
     }
 
-    private boolean isAllWritten() {
-      return Arrays.equals(next, 0, next.length, page.start(), 1, next.length + 1);
+    /** Where a row or a run ends is a coin toss, so this looks at all edges, with no branch. */
+    private int listCells() {
+      int[] target = page.target();
+      int[] step = page.step();
+      int[] rowOf = row;
+      int[] lows = low;
+      int[] highs = high;
+      long[] bases = base;
+      long[] cells = gaps;
+      long[] listedSteps = steps;
+      Hoist.arrays(target, step, rowOf, cells, listedSteps);
+      Hoist.arrays(lows, highs, bases);
+      long before = 0;
+      for (int i = 0; i < bases.length; i++) {
+        bases[i] = before - lows[i];
+        before += highs[i] - lows[i];
+      }
+      int count = 0;
+      for (int e = 0, end = listed < rowOf.length - 1 ? rowOf.length - 1 : 0; e < end; e++) {
+        int i = rowOf[e];
+        cells[count] = bases[i] + target[e];
+        listedSteps[count] = step[e];
+        count += (target[e] - highs[i] & ~(target[e] - lows[i])) >>> 31;
+      }
+      System.arraycopy(highs, 0, lows, 0, lows.length);
+      return count;
     }
   }
 }
