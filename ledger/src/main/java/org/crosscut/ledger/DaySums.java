@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.util.function.IntPredicate;
 import org.crosscut.base.Hoist;
 import org.crosscut.ledger.store.DayTotals;
 import org.crosscut.ledger.store.Decimal;
@@ -26,6 +27,24 @@ public final class DaySums {
   /** Its batches have only the pairs that the sieve keeps. */
   public DaySums(DayTotals.Sieve sieve) {
     this.sieve = sieve;
+  }
+
+  /**
+   * Its batches have only the pairs with one of these accounts, and others cost little more than
+   * their decoding.
+   */
+  public DaySums(IntPredicate isWanted) {
+    this.sieve = (sums, kept) -> keepWith(isWanted, sums, kept);
+  }
+
+  private int keepWith(IntPredicate isWanted, DayTotals.Loose sums, int[] kept) {
+    long[] keys = sums.keys();
+    int count = 0;
+    for (int i = 0, size = sums.size(); i < size; i++) {
+      if (isWanted.test(accountOf(keys[i]))
+          || (kind == Shards.OWNED && isWanted.test(payeeOf(keys[i])))) kept[count++] = i;
+    }
+    return count;
   }
 
   /** Runs the visitor for each batch of what {@link Snapshot#shard} gave. */
@@ -55,7 +74,11 @@ public final class DaySums {
 
   /** The pair's end in this shard. */
   public int account(int pair) {
-    return lineOf(totals.keys()[pair]) * Snapshot.SHARDS + shard;
+    return accountOf(totals.keys()[pair]);
+  }
+
+  private int accountOf(long key) {
+    return lineOf(key) * Snapshot.SHARDS + shard;
   }
 
   private int lineOf(long key) {

@@ -28,6 +28,8 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
   /** Of each account, in each direction. */
   static final int MOST_KEPT = 64;
 
+  private static final float SPARSE = 1f / 64;
+
   /** An account's links in one direction. Threads may add in any order. */
   static final class Side {
     private final NavigableSet<Dealing> largest = new TreeSet<>(Dealing.LARGEST_FIRST);
@@ -74,7 +76,8 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
   void visit(Set<Integer> accounts, Visitor visitor) {
     // What an account is paid inside the bank lies in its payers' shards.
     int[] shards = IntStream.range(0, accounts.isEmpty() ? 0 : Snapshot.SHARDS).toArray();
-    IntOpenHashSet wanted = new IntOpenHashSet(accounts);
+    // So sparse that most accounts meet an empty slot at once.
+    IntOpenHashSet wanted = new IntOpenHashSet(accounts, SPARSE);
     read(shards, wanted::contains, visitor);
   }
 
@@ -108,13 +111,14 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     private final Directory directory;
     private final IntPredicate isWanted;
     private final Visitor visitor;
-    private final DaySums sums = new DaySums();
+    private final DaySums sums;
     private final PairDays days;
 
     Reader(Dealings of, IntPredicate isWanted, Visitor visitor) {
       this.cut = of.cut;
       this.directory = of.directory;
       this.isWanted = isWanted;
+      this.sums = new DaySums(isWanted);
       this.visitor = visitor;
       this.days = new PairDays(of.newestDay);
     }

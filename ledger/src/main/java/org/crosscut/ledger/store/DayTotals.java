@@ -50,7 +50,8 @@ public final class DayTotals {
 
     /**
      * Lists the places to be totalled, ascending, and returns their number. It must list all of a
-     * key's or none, and all from the {@link Loose#end} on.
+     * key's or none, also of one from the {@link Loose#end} on, of which it has yet to see the
+     * rest.
      */
     int keep(Loose sums, int[] kept);
   }
