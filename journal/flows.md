@@ -178,9 +178,16 @@ The merge, the spells and the links had been 31% of the search, and that table c
 |---|---|
 | Standing habits and links | The window moves daily, and with it every habit. A tail's pair needs its earlier days, which are all over the ledger. The leader would also have to prepare, on the cores that keep up the log. |
 | `Long.compress` for the varints | A tenth of the decoding, and slow on some processors |
+| Amounts unpacked afterwards, in a vectorized loop | 7% of the decoding. It waits for the chain from one sum's length to the next, so only reading two runs in turn would help. |
 | No branch on a change of bin | Kept, but I had expected a third of the decoding, and it gave under a tenth. That is now the largest part, at a fifth of the search. |
 
 At about 160 ns a pair on that machine, the search is still at three or four times its floor.
+
+**At full size** (39b0f6ee) a speaker then took 113 CPU seconds, not the 90 that I expected. The fastest had scanned by second 27, one that lost 15% of its cores by 40, and all had sent their links by 53.
+But flows ended at 81, since **the links stood behind 400 MB of pages** in the gateway's queue. No replay could have shown that. They now overtake.
+
+**Watches read the cut again**, for their own links and at each hop, and a bank that is asked does so too. A reading now sorts only the wanted accounts' sums: about 5 CPU seconds on *Towns*, from 9 or 10, in single cold runs.
+The hops run beside the lists' swaps. No round at full size has had a watch. By that figure each reading takes over 10 s there, so **watches can still make flows the last to end**.
 
 **The hub's join** was replayed on 33 shuffled copies of real uploads, with 14 million links. It fell from 19 CPU seconds to 6.6, and from 10 s to 3.4 on four cores. So it was not spread over ranks.
 

@@ -50,6 +50,9 @@ The same test shows that every message is the same whether the tiles were prepar
 
 A tile's vertices have one stretch of rows, in another order. So the thread that ends the last tile of a page codes it, and the barrier after every 2 million rows is gone. Only the page on the border between the districts travels.
 
+After the fit, the far weights now have a pass of their own, since the hub writes no row before it has them. The near edges, about 45% of that coding, follow and leave as they are made. Telling the two apart adds a tenth to all coding, which cells listed with no branch on their rows win back.
+The bytes are the same. By one range's profile at full size, the weights leave about 1.5 s sooner. That was not timed.
+
 ## The roster
 
 At first both ranges coded all of it with their seats, so that a survivor had every page. Each now codes its half. The packed pseudonyms stay, so a survivor can code the rest.
@@ -74,6 +77,9 @@ A bank of 7.4 million ids was replayed, from its names to the end of both swaps.
 - **The dictionary went through the node and its pipe**, six times a bank, or 43 GB a round. An engine now reads each page from its voter's file.
 - **A gateway passed some 13,000 short messages** for slices and pieces, half of them ahead of the first pairs. They now go in bundles, about 600.
 - The roster is coded beside the resistances, and no longer between the two halves of a swap.
+
+At full size (39b0f6ee) a range spent 20 CPU seconds on all this: 4.7 on mirrors, 3 each on hashing and sorting, 2.6 on seats, 2.3 on alignment, and 1.8 each on the roster and the swaps. Half of the ranges had their seats at second 25, for 32.
+One that lost a quarter of its cores had them at 36, and **the first pairs still left at 44**.
 
 The guess from mirrors held all sums of one payee at once, which for the month's merchants was 200 MB at 1.5 million accounts. It now goes by pair, in bounded batches.
 
