@@ -17,9 +17,14 @@ A lot is some clusters, about two million accounts. Banks pull their pages by po
 place of its label table, four bytes an account, while the hub solves. The entry that settles its groups stops naming those files.
 
 **What that leaves open.** A rank of up to 4 million entries stores its rows while the banks add up their sums. A larger one waits for publication, since it would slow the round.
-If that node dies before it is done, the night's groups fail, with that reason. That took 1.4 s at 2.5 million accounts. At full size it took about 40 s, and 105 CPU seconds an engine, where I had guessed 20.
+If that node dies before it is done, the night's groups fail, with that reason. That took 1.4 s at 2.5 million accounts. At full size it took 43 s, and 105 CPU seconds an engine, where I had guessed 20.
 
 Pages name no row, since a bank knows each row's cluster. With a byte for each group's rough size and share kept, and the list, 2.5 million accounts at three banks took 2.58 bytes each.
+
+**At full size**, once, on 39b0f6ee: 90.7 million groups were ready at the hub 225 s after publication, and at the banks after 240 to 253 s, for 2.5 bytes an account. The hub's 20 cores were 93% busy,
+which is 10.5 µs an account, and each voter held 4.4 GB. That build had neither the fewer sweeps nor the larger commons, below.
+
+At 600,000 accounts in 30 lots, the hub's leader was killed with 15 results stored. Its successor had the groups 2.1 s later.
 
 ## The method
 

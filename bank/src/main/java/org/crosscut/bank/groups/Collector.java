@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.codec.FormatException;
@@ -25,6 +26,7 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Grouped;
 import org.crosscut.protocol.control.HubSite;
+import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.groups.Preface;
 import org.crosscut.protocol.groups.Slip;
 import org.crosscut.site.engine.Rank;
@@ -140,13 +142,12 @@ public final class Collector {
   private Grouped file(Clustering latest, Grouped pending, long bytes) throws IOException {
     FileStore files = voter.files();
     Map<String, String> paths = new HashMap<>();
-    latest.files().names().forEach(name -> paths.put(name, files.get(name).toString()));
-    Filing filing =
-        new Filing(
-            Objects.requireNonNull(latest.files().labels()),
-            pending.files(),
-            paths,
-            folder.toString());
+    Stored own = latest.files();
+    String table = Objects.requireNonNull(own.labels());
+    Stream.of(List.of(table), own.labelParts(), pending.files())
+        .flatMap(List::stream)
+        .forEach(name -> paths.put(name, files.get(name).toString()));
+    Filing filing = new Filing(table, pending.files(), paths, folder.toString());
     Rank.Voters none =
         (_, method, _) -> {
           throw new IllegalStateException("a filing asks for no " + method);

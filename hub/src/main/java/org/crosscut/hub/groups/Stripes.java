@@ -57,7 +57,7 @@ final class Stripes {
     }
   }
 
-  private record Torn(int id, float share, byte[] row) {}
+  private record Torn(int vertex, float share) {}
 
   private final Sample sample;
   private final Graph graph;
@@ -116,8 +116,9 @@ final class Stripes {
       torn.stream()
           .sorted(Comparator.comparingDouble(each -> -each.share))
           .limit(Math.ceilDiv(LOTS_IN_COMMONS * (span.end - span.first), lots.count()))
-          .sorted(Comparator.comparingInt(Torn::id))
-          .forEach(each -> begin(lots.count(), each.id).writeRaw(each.row, 0, each.row.length));
+          .mapToInt(Torn::vertex)
+          .sorted()
+          .forEach(this::addToCommons);
       return Bundle.of(Arrays.stream(parts).map(ByteWriter::toArray).toList());
     }
 
@@ -125,6 +126,18 @@ final class Stripes {
       parts[part].writeVarInt(id - lastId[part]);
       lastId[part] = id;
       return parts[part];
+    }
+
+    private void addToCommons(int v) {
+      rows.read(v, v + 1);
+      float total = 0;
+      for (int e = 0; e < rows.size(); e++) total += rows.weight()[e];
+      write(
+          v,
+          total,
+          choose(v, 0, rows.size(), -1),
+          rows.paid(),
+          begin(lots.count(), graph.first() + v));
     }
 
     private void add(int from, int to) {
@@ -150,13 +163,8 @@ final class Stripes {
         total += weight[e];
         leaving += labelOfEntry[e] == label ? 0 : weight[e];
       }
-      int id = graph.first() + v;
-      write(v, total, choose(v, from, end, lot), received, begin(lot, id));
-      if (lots.count() > 1 && leaving > LEAST_TORN * total) {
-        ByteWriter row = new ByteWriter();
-        write(v, total, choose(v, from, end, -1), received, row);
-        torn.add(new Torn(id, leaving / total, row.toArray()));
-      }
+      write(v, total, choose(v, from, end, lot), received, begin(lot, graph.first() + v));
+      if (lots.count() > 1 && leaving > LEAST_TORN * total) torn.add(new Torn(v, leaving / total));
     }
 
     /** The entries that this row carries, to one lot or to any. Both ends decide alike. */
@@ -168,7 +176,7 @@ final class Stripes {
         // By order alone, the first rank would have twice its share of the work.
         boolean isTurned = (Float.floatToRawIntBits(weight[e]) & 1 << 23) != 0;
         chosen[count] = e;
-        boolean isWanted = (lot < 0 | lotOfLabel[labelOfEntry[e]] == lot) & weight[e] > 0;
+        boolean isWanted = (lot < 0 || lotOfLabel[labelOfEntry[e]] == lot) & weight[e] > 0;
         count += isWanted & graph.precedes(v, target[e]) != isTurned ? 1 : 0;
       }
       return count;
