@@ -36,6 +36,9 @@ public final class Multilevel implements AutoCloseable {
 
   private static final double MOST_FAINT_SHARE = 0.25;
 
+  /** A sketch reads the whole graph again, and finds a few faint communities of many no better. */
+  private static final double SKETCHED_SHARE = 0.1;
+
   /** A sketch has about a column for each of so many, and shows them as well as anything can. */
   private static final int FEW_CLUSTERS = 2 * Sketch.COLUMNS;
 
@@ -231,7 +234,9 @@ public final class Multilevel implements AutoCloseable {
     // Had the spare labels come from fused communities, halving would have met about so many.
     double met = (k - verdict.clusters()) * Math.min(1, 2.0 * effort.triedCommunities() / k);
     boolean explained = entry.whole && met > effort.mostUnseenCouples();
-    return (explained ? verdict.faint() : verdict.suspect()) + chains > tolerated;
+    double doubtful = (explained ? verdict.faint() : verdict.suspect()) + chains;
+    boolean isDear = Effort.isLarge(graph) && k > FEW_CLUSTERS && chains <= tolerated;
+    return doubtful > (isDear ? SKETCHED_SHARE * k : tolerated);
   }
 
   /** Whether rings may hold labels that communities need. */

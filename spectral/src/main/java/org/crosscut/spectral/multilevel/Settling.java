@@ -51,6 +51,14 @@ final class Settling {
   /** Sweeps end with one that moves a smaller share of the accounts. */
   private static final double CALM_SHARE = 0.03;
 
+  /**
+   * In a large graph they also end with one that moves less than this share, and nearly as many as
+   * the last. What then goes on is between parts of one community, which the search joins at once.
+   */
+  private static final double STEADY_SHARE = 0.08;
+
+  private static final double STEADY_FALL = 0.8;
+
   /** If a sweep moves this share after so many turns, large communities will not all appear. */
   private static final double RESTLESS_SHARE = 0.16;
 
@@ -139,6 +147,7 @@ final class Settling {
     double[] size = first.clone();
 
     double calm = CALM_SHARE * votes.partition().total();
+    double[] before = {1, 1};
     int sweeps = Effort.isLarge(votes) ? MOST_SWEEPS_IF_LARGE : MOST_SWEEPS;
     for (int turn = 0; turn < 2 * sweeps; turn++) {
       for (int c = 0; c < count; c++) {
@@ -153,9 +162,14 @@ final class Settling {
       if (turn > 2 && 2 * change[count] <= calm) {
         return true;
       }
+      double moved = 2 * change[count] / votes.partition().total();
+      if (Effort.isLarge(votes) && moved < STEADY_SHARE && moved > STEADY_FALL * before[turn % 2]) {
+        return true;
+      }
+      before[turn % 2] = moved;
       if (mayGiveUp
           && turn == TRIAL_TURNS
-          && 2 * change[count] > RESTLESS_SHARE * votes.partition().total()) {
+          && moved > RESTLESS_SHARE) {
         return false;
       }
     }
