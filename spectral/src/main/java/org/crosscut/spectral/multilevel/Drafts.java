@@ -241,7 +241,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   private Draft searchedWhole(int[] label, int[] community, int count, Goal.Cut cut, long seed) {
     core.labelOwned(label);
     Regions regions = regions(votes.graph(), label, core, k, seed);
-    regions.adopt(community, count);
+    regions.adopt(v -> community[v], count);
     return searched(label, regions, community, goal(k, cut));
   }
 
@@ -301,7 +301,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
       long[] rest = Marks.filter(members, v -> label[v] == Regions.OUT);
       if (Collectives.sum(graph.team(), Marks.count(rest)) > 0) {
         Marks.forEach(rest, v -> label[v] = Regions.FREE);
-        regions.adopt(community, k);
+        regions.adopt(v -> community[v], k);
       }
       return searched(label, regions, community, goal);
     } finally {

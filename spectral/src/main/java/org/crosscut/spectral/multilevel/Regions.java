@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.function.IntUnaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosscut.base.Parallel;
@@ -61,6 +62,11 @@ final class Regions {
 
   /** Regions lose a faint community the more, the larger it is. A sketch does not. */
   private static final int FEWEST_IN_LARGE_CLUSTER = 8192;
+
+  /** Runs of rows are regions from the start if so many neighbours lie in a few of them. */
+  private static final double AGREEING_SHARE = 0.2;
+
+  private static final int FEWEST_IN_RUN = 256;
 
   private static final int GRAIN = 1 << 16;
 
@@ -126,7 +132,7 @@ final class Regions {
   }
 
   /**
-   * Puts every free vertex in a region: that of a community which a tile shows, or else one grown
+   * Puts every free vertex in a region: that of a community which a tile shows, or else its run of rows if the {@link Order} agrees, or else one grown
    * from a random seed.
    */
   void growFrom(HeadStart tiles) {
@@ -148,18 +154,29 @@ final class Regions {
     if (uncovered > MOST_SHARE_UNSTORED) {
       graph.store();
     }
-    grow();
+    int length = (int) (1 / seedShare());
+    if (found == 0 && length >= FEWEST_IN_RUN && Order.agreement(money, length, seed) > AGREEING_SHARE) {
+      int first = graph.first();
+      adopt(v -> (first + v) / length, 1 + graph.partition().total() / length);
+      restoreProcessors();
+    } else {
+      grow();
+    }
   }
 
   /** Puts every free vertex in a region, grown from a random seed. */
   void grow() {
+    grow(seedShare());
+  }
+
+  private double seedShare() {
     double wanted = (double) tuning.seedsACluster() * k / vertices;
     double least =
         Math.clamp(
             (double) tuning.fewestSeeds() / vertices,
             1.0 / tuning.mostVerticesASeed(),
             MOST_SEED_SHARE);
-    grow(wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least));
+    return wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least);
   }
 
   /** The same, with about this share of them as seeds. Older regions wait until those have met. */
@@ -197,9 +214,9 @@ final class Regions {
   }
 
   /** Makes a region of the free vertices of each given label below {@code count}. */
-  void adopt(int[] given, int count) {
+  void adopt(IntUnaryOperator given, int count) {
     int first = count();
-    Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? first + given[v] : label[v]);
+    Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? first + given.applyAsInt(v) : label[v]);
     cover.adopt(first + count);
     cover.dropEmpty();
   }
