@@ -23,7 +23,7 @@ import org.crosscut.spectral.pass.Tally;
  */
 final class Judge implements RowSource.Sink, AutoCloseable {
   /** The cut that a move against all of the evidence must save, in mean degrees. */
-  private static final double PRICE = 6;
+  static final double PRICE = 6;
 
   /** A cluster of fewer accounts gives up no more for a move with the evidence than this one. */
   private static final double SMALL_CLUSTER_ACCOUNTS = 50;

@@ -125,6 +125,17 @@ public final class Refinement {
     return inside >= Judge.SETTLED_SHARE * all;
   }
 
+  /**
+   * Whether its evidence keeps it, among clusters of usual accounts, even if all its other weight
+   * leads to one rival.
+   *
+   * @param lead of that weight over the weight inside, in mean degrees
+   * @param against the share of its evidence that is outside
+   */
+  public static boolean isHeld(double lead, double against) {
+    return against < 0.5 && lead < Judge.PRICE * (1 - 2 * against);
+  }
+
   /** Only a vertex with more neighbours than this can be one of the {@link Processors}. */
   public static double busyFrom(double meanNeighbours) {
     return Math.max(Holds.PAYERS_OF_PROCESSOR, BUSY_IN_MEAN_DEGREES * meanNeighbours);

@@ -82,7 +82,7 @@ final class OpenRows implements RowSource, AutoCloseable {
     Pool<Sieve> sieves = new Pool<>(() -> new Sieve(pairs, false, open, busy));
     try {
       pairs.pass(tile -> {
-        Survey survey = Survey.of(tile);
+        Survey survey = Survey.of(tile, pairs.count() > FEW_PAIRS && !tile.isOfGhosts());
         if (tile.isOfGhosts()) sieves.use(sieve -> sift(sieve, tile, survey));
         else surveys[tile.index()] = survey;
       });
@@ -237,9 +237,8 @@ final class OpenRows implements RowSource, AutoCloseable {
       int tile = pairs.tiles().tileOf(v);
       Survey survey = Objects.requireNonNull(surveys[tile]);
       int place = v - pairs.tiles().from(tile);
-      float all = survey.weight()[place];
-      survey.outside()[place] += Float.intBitsToFloat((int) loss);
-      if (!Refinement.isSettled(all - survey.outside()[place], all)) {
+      survey.addOutside(place, Float.intBitsToFloat((int) loss));
+      if (!survey.isSettled(place)) {
         Bits.add(woken, v);
         Bits.add(due, v);
       }

@@ -53,15 +53,12 @@ final class Sieve {
 
   /** Adds the entries of some kinds to the survey's weights outside. */
   void weigh(Tile tile, int kinds, Survey survey, int[] label) {
-    int from = tile.from();
-    float[] outside = survey.outside();
     while (tile.next(kinds)) {
       Columns.lookUp(tile.size(), label, tile.far, differs);
       Columns.lookUp(tile.size(), label, tile.near, scratch);
       compareInPlace(tile.size(), scratch, differs);
       tile.keepInPlace(Columns.listInPlace(tile.size(), differs), differs);
-      add(tile.size(), tile.near, from, tile.weight, outside);
-      if (tile.isInside()) add(tile.size(), tile.far, from, tile.weight, outside);
+      survey.addOutside(tile);
     }
   }
 
@@ -108,11 +105,6 @@ final class Sieve {
     }
   }
 
-  private static void add(int size, int[] end, int from, float[] weight, float[] byPlace) {
-    Hoist.arrays(end, weight, byPlace);
-    for (int i = 0; i < size; i++) byPlace[end[i] - from] += weight[i];
-  }
-
   private void choose(int from, Survey survey, boolean wantsAllBusy) {
     int vertices = survey.length().length;
     long word = 0;
@@ -120,7 +112,7 @@ final class Sieve {
       float all = survey.weight()[place];
       float inside = all - survey.outside()[place];
       int isOpen = Refinement.isFirm(inside, all) ? 0 : 1;
-      wanted[place] = (byte) (Refinement.isSettled(inside, all) ? 0 : 1);
+      wanted[place] = (byte) (survey.isSettled(place) ? 0 : 1);
       if (next[place] > busyFrom && (wantsAllBusy || isOpen > 0)) {
         wanted[place] = 1;
         Bits.add(busy, from + place);
