@@ -145,13 +145,6 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     return new Column(count, low, outside, high, place);
   }
 
-  /** Brings the ends of a range of plain numbers into the cache, and returns any number. */
-  int touch(int from, int to) {
-    long size = low.width / Byte.SIZE;
-    if (from == to || size == 0) return 0;
-    return bytes.get(ValueLayout.JAVA_BYTE, from * size) + bytes.get(ValueLayout.JAVA_BYTE, to * size - 1);
-  }
-
   private long highAt() {
     return Lanes.bytes(count, low.width);
   }

@@ -46,9 +46,6 @@ public final class Rows {
   private boolean hasTargets;
   private boolean hasWeights;
 
-  /** Only so that the compiler keeps the reads that fetch runs ahead. */
-  private int touched;
-
   Rows(Entries entries, Graph.@Nullable Weigher weigher) {
     this.pageStartMask = entries.pageStartMask();
     this.weigher = weigher;
@@ -163,10 +160,6 @@ public final class Rows {
   }
 
   private void decode(Shelf shelf, int[] into) {
-    // Alone in a loop, the runs' misses of the cache overlap.
-    for (int run = 0; runsEnd > RUN && run < runsEnd; run += RUN) {
-      touched += shelf.touch(runs[run], runs[run + 1], runs[run + 2]);
-    }
     for (int run = 0, at = 0, end; run < runsEnd; run = end) {
       end = endOfSpan(run);
       int from = runs[run + 1];

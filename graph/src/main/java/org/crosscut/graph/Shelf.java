@@ -91,13 +91,6 @@ public final class Shelf {
     Reference.reachabilityFence(this);
   }
 
-  /** {@link Column#touch} for one of them. */
-  int touch(int index, int from, int to) {
-    int any = columns[index].touch(from, to);
-    Reference.reachabilityFence(this);
-    return any;
-  }
-
   public void close() {
     if (mapping != null) {
       mapping.clean();
