@@ -45,6 +45,23 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   }
 
   /**
+   * From runs of rows, as many as there would be seeds. Empty unless their {@link Order} speaks for
+   * that. Banks may have fused close communities, so the caller must test the draft.
+   */
+  Optional<Draft> fromOrder(int[] label, long seed) {
+    int length = (int) (1 / Regions.seedShare(core.freeCount(), k, tuning));
+    if (!Order.agrees(graph, length, k, seed)) {
+      return Optional.empty();
+    }
+    progress.stage("regions");
+    votes.graph().store();
+    Regions regions = merged(label, all -> all.adoptRuns(length), seed);
+    regions.purify();
+    return Optional.of(
+        aggregated(label, regions).search(goal(k, WHOLE), this::byEigenvectors, true));
+  }
+
+  /**
    * From the cells of a spectral sketch. The search starts with each aggregate alone, so it does
    * not share what has misled the eigenvectors. Nor are its regions settled, which may have fused
    * the first draft's communities.

@@ -2,6 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
@@ -109,8 +110,28 @@ public final class HeadStart {
    * @param sure gets a mark for each vertex that need not vote again
    */
   int labelInPlace(Graph graph, int[] label, long[] sure, int first) {
-    if (!tiles.mayHelp()) {
+    List<Searched> passed = passed(graph).orElse(null);
+    if (passed == null) {
       return 0;
+    }
+    int[] base = new int[passed.size() + 1];
+    for (int i = 0; i < passed.size(); i++) {
+      base[i + 1] = base[i] + passed.get(i).found.count();
+    }
+    Partition ranks = Partition.ofCounts(graph.team(), base[passed.size()]);
+    int own = first + ranks.first(graph.team().rank());
+    Parallel.forEach(passed.size(), i -> write(passed.get(i), own + base[i], label, sure));
+    return ranks.total();
+  }
+
+  /** Searches the tiles that are left, and tells whether they count. Collective. */
+  boolean help(Graph graph) {
+    return passed(graph).isPresent();
+  }
+
+  private Optional<List<Searched>> passed(Graph graph) {
+    if (!tiles.mayHelp()) {
+      return Optional.empty();
     }
     List<Searched> all =
         Parallel.map(stretches.size(), i -> search(stretches.get(i), graph.owned(), graph::rows))
@@ -122,17 +143,8 @@ public final class HeadStart {
     List<Searched> passed = withoutFusedFamilies(graph, all);
     // A tile that has fused all its communities passes too. Only most tiles together are evidence.
     long inPassed = passed.stream().mapToLong(tile -> tile.found.inhabited()).sum();
-    if (2 * Collectives.sum(graph.team(), inPassed) < graph.partition().total()) {
-      return 0;
-    }
-    int[] base = new int[passed.size() + 1];
-    for (int i = 0; i < passed.size(); i++) {
-      base[i + 1] = base[i] + passed.get(i).found.count();
-    }
-    Partition ranks = Partition.ofCounts(graph.team(), base[passed.size()]);
-    int own = first + ranks.first(graph.team().rank());
-    Parallel.forEach(passed.size(), i -> write(passed.get(i), own + base[i], label, sure));
-    return ranks.total();
+    boolean areMost = 2 * Collectives.sum(graph.team(), inPassed) >= graph.partition().total();
+    return areMost ? Optional.of(passed) : Optional.empty();
   }
 
   /** Tiles of close communities count only if together they have about as many as k expects. */

@@ -147,8 +147,10 @@ public final class Multilevel implements AutoCloseable {
   }
 
   private Outcome cluster(HeadStart tiles, int[] bySlot) {
-    return plain
-        .fromSeeds(tiles, bySlot, true, seed)
+    Optional<Draft> inOrder = tiles.help(graph) ? Optional.empty() : plain.fromOrder(bySlot, seed);
+    return inOrder
+        .filter(draft -> !isInDoubt(new Entry(plain, draft, false)) && !hasNeighbours(draft))
+        .or(() -> plain.fromSeeds(tiles, bySlot, true, seed))
         .map(this::fromFirst)
         .orElseGet(() -> fromSketch(tiles, bySlot));
   }
@@ -172,9 +174,8 @@ public final class Multilevel implements AutoCloseable {
 
   private Outcome fromFirst(Draft draft) {
     Entry seeded = new Entry(plain, draft, false);
-    Search.Verdict first = seeded.draft().verdict();
     boolean isInDoubt = isInDoubt(seeded);
-    if (!isInDoubt && first.unclear() + first.neighbours() > tolerated) {
+    if (!isInDoubt && hasNeighbours(draft)) {
       // Neighbouring communities are no cause for doubt, but plain votes leave some of their
       // accounts with each other.
       seeded = new Entry(plain, plain.settled(seeded.draft(), seed), false);
@@ -193,6 +194,10 @@ public final class Multilevel implements AutoCloseable {
       best = better(best, clarified(drafts, plain.fromSketch(seed)));
     }
     return inDoubt(drafts, best);
+  }
+
+  private boolean hasNeighbours(Draft draft) {
+    return draft.verdict().unclear() + draft.verdict().neighbours() > tolerated;
   }
 
   private Outcome inDoubt(Drafts drafts, Entry leader) {

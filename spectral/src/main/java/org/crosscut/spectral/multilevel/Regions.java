@@ -1,7 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.function.IntUnaryOperator;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -62,11 +62,6 @@ final class Regions {
 
   /** Regions lose a faint community the more, the larger it is. A sketch does not. */
   private static final int FEWEST_IN_LARGE_CLUSTER = 8192;
-
-  /** Runs of rows are regions from the start if so many neighbours lie in a few of them. */
-  private static final double AGREEING_SHARE = 0.2;
-
-  private static final int FEWEST_IN_RUN = 256;
 
   private static final int GRAIN = 1 << 16;
 
@@ -132,7 +127,7 @@ final class Regions {
   }
 
   /**
-   * Puts every free vertex in a region: that of a community which a tile shows, or else its run of rows if the {@link Order} agrees, or else one grown
+   * Puts every free vertex in a region: that of a community which a tile shows, or else one grown
    * from a random seed.
    */
   void growFrom(HeadStart tiles) {
@@ -154,22 +149,23 @@ final class Regions {
     if (uncovered > MOST_SHARE_UNSTORED) {
       graph.store();
     }
-    int length = (int) (1 / seedShare());
-    if (found == 0 && length >= FEWEST_IN_RUN && Order.agreement(money, length, seed) > AGREEING_SHARE) {
-      int first = graph.first();
-      adopt(v -> (first + v) / length, 1 + graph.partition().total() / length);
-      restoreProcessors();
-    } else {
-      grow();
-    }
+    grow();
+  }
+
+  /** Makes a region of the free vertices in each run of so many rows. */
+  void adoptRuns(int length) {
+    silenceProcessors();
+    int first = graph.first();
+    adopt(v -> (first + v) / length, 1 + graph.partition().total() / length);
+    restoreProcessors();
   }
 
   /** Puts every free vertex in a region, grown from a random seed. */
   void grow() {
-    grow(seedShare());
+    grow(seedShare(vertices, k, tuning));
   }
 
-  private double seedShare() {
+  static double seedShare(long vertices, int k, Tuning tuning) {
     double wanted = (double) tuning.seedsACluster() * k / vertices;
     double least =
         Math.clamp(
@@ -216,7 +212,8 @@ final class Regions {
   /** Makes a region of the free vertices of each given label below {@code count}. */
   void adopt(IntUnaryOperator given, int count) {
     int first = count();
-    Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? first + given.applyAsInt(v) : label[v]);
+    Vertices.setAll(
+        label, graph.owned(), v -> label[v] == FREE ? first + given.applyAsInt(v) : label[v]);
     cover.adopt(first + count);
     cover.dropEmpty();
   }

@@ -167,9 +167,7 @@ final class Settling {
         return true;
       }
       before[turn % 2] = moved;
-      if (mayGiveUp
-          && turn == TRIAL_TURNS
-          && moved > RESTLESS_SHARE) {
+      if (mayGiveUp && turn == TRIAL_TURNS && moved > RESTLESS_SHARE) {
         return false;
       }
     }

@@ -14,6 +14,8 @@
  *       Patches}, merges them, votes, and joins {@code Siblings}. {@code Regions} makes a {@code
  *       Cover} of the rest by plurality {@code Ballot}, and {@code Merging} joins those into at
  *       most about 3k {@code Aggregates}. Votes purify them, or {@code Settling} if they are faint.
+ *   <li>Where communities span the banks, runs of rows are tried as regions first, by their {@code
+ *       Order}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}.
  *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, except where

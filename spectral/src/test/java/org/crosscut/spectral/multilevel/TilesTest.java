@@ -122,6 +122,23 @@ class TilesTest {
     assertTrue(placed > 2.7 * SIZE, placed + " of the last three communities are placed");
   }
 
+  /** Six banks each have a block of each community. */
+  @Test
+  void theOrderAgreesWhereBlocksAreOfOneCommunityThoughNoTileHoldsIt() {
+    int blocks = SIZE / 100;
+    IntUnaryOperator inBlocks =
+        v -> (v % blocks * COMMUNITIES + v / SIZE) * 100 + v % SIZE / blocks;
+    assertNoneFound(1, renumbered(planted(0.2), inBlocks));
+    assertTrue(agreement(inBlocks) > 0.5);
+    assertTrue(agreement(v -> (int) (v * 7919L * 7919 % VERTICES)) < 0.1);
+  }
+
+  private static double agreement(IntUnaryOperator row) {
+    List<EdgeList> edges = List.of(renumbered(planted(0.2), row));
+    return Order.agreement(
+        Graph.build(Team.SOLO, Partition.even(VERTICES, 1), edges), 64, 8 * SIZE, 1);
+  }
+
   @Test
   void anOrderThatSaysNothingFindsNothing() {
     assertNoneFound(2, renumbered(planted(0.05), v -> v % SIZE * COMMUNITIES + v / SIZE));

@@ -1,9 +1,9 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.spectral.refine.Refinement;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.refine.Refinement;
 
 /**
  * What a {@link Sieve} needs of a tile's vertices. It is made while the hub solves. The arrays go
@@ -17,7 +17,13 @@ import org.crosscut.graph.pairs.Tile;
  * @param usualWeight of the tile's vertices, or zero if evidence is to settle none
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Survey(float[] weight, int[] length, float[] outside, float[] evidence, float[] against, float usualWeight) {
+record Survey(
+    float[] weight,
+    int[] length,
+    float[] outside,
+    float[] evidence,
+    float[] against,
+    float usualWeight) {
   private static final int SAMPLED = 255;
 
   static Survey of(Tile tile, boolean trustsEvidence) {
@@ -38,7 +44,8 @@ record Survey(float[] weight, int[] length, float[] outside, float[] evidence, f
   /** The median of a few, which no processor can raise. */
   private static float usual(float[] weight) {
     float[] some = new float[Math.min(weight.length, SAMPLED)];
-    for (int i = 0; i < some.length; i++) some[i] = weight[(int) ((long) i * weight.length / some.length)];
+    for (int i = 0; i < some.length; i++)
+      some[i] = weight[(int) ((long) i * weight.length / some.length)];
     Arrays.sort(some);
     return some.length == 0 ? 0 : some[some.length / 2];
   }
@@ -59,8 +66,9 @@ record Survey(float[] weight, int[] length, float[] outside, float[] evidence, f
   boolean isSettled(int place) {
     float inside = weight[place] - outside[place];
     return Refinement.isSettled(inside, weight[place])
-        || (usualWeight > 0 && Refinement.isHeld(
-            (outside[place] - inside) / usualWeight, against[place] / evidence[place]));
+        || (usualWeight > 0
+            && Refinement.isHeld(
+                (outside[place] - inside) / usualWeight, against[place] / evidence[place]));
   }
 
   private static void addRoots(Tile tile, float[] byPlace) {

@@ -13,6 +13,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
 import org.junit.jupiter.api.Test;
 
 class OpenRowsTest {
@@ -40,6 +41,33 @@ class OpenRowsTest {
       rows.find(label, true);
       assertEquals(Map.of(STRAY, 2), lengths(rows, rows.open));
       assertEquals(Map.of(SHOP, OWN - 1, GHOST, OWN - 1), lengths(rows, rows.busy));
+    }
+  }
+
+  /** Accounts 0 to 2 pay a ghost in another cluster once. Only 2 pays few others. */
+  @Test
+  void manyPaymentsInsideHoldAnAccountAgainstOneThatIsNotFarLarger() {
+    EdgeList edges = new EdgeList();
+    for (int payer = 3; payer < OWN; payer++) {
+      for (int step = 1; step <= 8; step++) edges.add(payer, 3 + (payer + step) % (OWN - 3), 1);
+      if (payer < 23) edges.add(payer % 2 == 0 ? 0 : 1, payer, 1);
+    }
+    edges.add(2, 30, 1);
+    edges.add(0, GHOST, 16);
+    edges.add(1, GHOST, 81);
+    edges.add(2, GHOST, 2);
+    try (Pairs pairs = Graphs.pairsOf(Team.SOLO, OWN, OWN + 1, 50, List.of(edges))) {
+      pairs.pass(tile -> {
+        if (tile.from() > 0) return;
+        for (boolean trustsEvidence : new boolean[] {false, true}) {
+          Survey survey = Survey.of(tile, trustsEvidence);
+          while (tile.next(Tile.GHOSTS)) survey.addOutside(tile);
+          tile.rewind();
+          assertEquals(
+              List.of(trustsEvidence, false, false, true),
+              IntStream.range(0, 4).mapToObj(survey::isSettled).toList());
+        }
+      });
     }
   }
 
