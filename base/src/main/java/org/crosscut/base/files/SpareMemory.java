@@ -98,13 +98,23 @@ public final class SpareMemory {
   public void reclaimHeap() {
     synchronized (this) {
       if (!wasShort || lendings == 0) return;
-      var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-      String usual = jvm.getVMOption(MOST_FREE).getValue();
-      jvm.setVMOption(MOST_FREE, jvm.getVMOption("MinHeapFreeRatio").getValue());
-      System.gc();
-      jvm.setVMOption(MOST_FREE, usual);
+      shrinkHeap();
     }
     count(0);
+  }
+
+  /** Collects the heap, and also shrinks it if the machine could not otherwise cache such files. */
+  public synchronized void collectBeside(long fileBytes) {
+    if (MACHINE.spareBytes().orElse(fileBytes) < fileBytes) shrinkHeap();
+    else System.gc();
+  }
+
+  private static void shrinkHeap() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    String usual = jvm.getVMOption(MOST_FREE).getValue();
+    jvm.setVMOption(MOST_FREE, jvm.getVMOption("MinHeapFreeRatio").getValue());
+    System.gc();
+    jvm.setVMOption(MOST_FREE, usual);
   }
 
   /** Null if there is no room. The bytes may be an earlier borrower's. */

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
@@ -131,7 +132,11 @@ final class Solving {
     Merged merged = Merged.of(spec, team, delivery, progress);
     progress.stage("components");
     // The heap would grow, and never shrink, sooner than give up the uploads' edges.
-    if (merged.graph().owned() >= LARGE_ROWS) System.gc();
+    if (merged.graph().owned() >= LARGE_ROWS) {
+      long bytes =
+          HubMemory.fileBytes(merged.graph().partition().total(), merged.layout().ghosts().total());
+      SpareMemory.OF_PROCESS.collectBeside(bytes / team.size());
+    }
     Groundwork ahead = Groundwork.of(merged.graph(), spec.k(), merged.survey(), merged.flood());
     progress.stage("measure at banks");
     List<Upload> passed = indexes.get();

@@ -6,16 +6,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 
 /**
  * Guesses which of a lost porter's bodies will be wanted next, since asking for each in its turn
- * would cost a round trip apiece. Ranks read about in the order of sending. It looks as far ahead
- * as it has been needed, so one damaged body brings no other over the link.
+ * would cost a round trip apiece. Ranks read about in the order of sending. It looks further the
+ * more it has been needed, so one damaged body brings no other over the link.
  */
 final class ReadAhead {
-  /** Of pages, a round trip of a full link. */
-  static final int MOST_BODIES = 64;
+  /** Two ranges send in turns, each in no fixed order, and a page's weights are short. */
+  static final int MOST_BODIES = 256;
+
+  private static final int GROWTH = 8;
 
   private static final class Load {
     final List<Fingerprint> bodies = new ArrayList<>();
@@ -40,8 +43,11 @@ final class ReadAhead {
     Place place = places.get(body);
     if (place == null || !place.load.read.add(body)) return List.of();
     asked.add(body);
-    return place.load.bodies.subList(place.index + 1, place.load.bodies.size()).stream()
-        .limit(Math.min(MOST_BODIES, place.load.read.size() - 1))
+    List<Fingerprint> all = place.load.bodies;
+    int reach = Math.min(MOST_BODIES, GROWTH * (place.load.read.size() - 1));
+    return Stream.concat(
+            all.subList(place.index, all.size()).stream().limit(1 + reach),
+            all.subList(0, place.index).reversed().stream().limit(reach / 2))
         .filter(asked::add)
         .toList();
   }

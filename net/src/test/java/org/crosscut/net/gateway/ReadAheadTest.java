@@ -23,7 +23,7 @@ class ReadAheadTest {
       ahead.after(body(i)).forEach(next -> assertTrue(asked.add(next) && next.low() % 3 == 0));
     }
     assertEquals(2, waits);
-    assertEquals(400 + ReadAhead.MOST_BODIES, asked.size());
+    assertTrue(asked.size() <= 400 + ReadAhead.MOST_BODIES * 3 / 2);
   }
 
   private static Fingerprint body(int number) {
