@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.protocol.Courier;
@@ -110,17 +111,21 @@ public final class FlowSearch implements AutoCloseable {
       Dealings dealings = new Dealings(scan, directory, brief.newestDay());
       WatchedAccounts watched = new WatchedAccounts(spec, dealings, brief.watched());
       Peers peers = Peers.meet(courier, spec.hub(), watched.withPeers(wanted, quotas));
-      List<WatchedFlows.Found> found =
-          watched.follow(
-              new Tracing(banks, dealings, peers, quotas, brief),
-              quotas,
-              WatchedFlows.decode(brief.watchedBefore()));
-      // A peer that only a watch has brought in must not change the lists.
-      if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
-      List<Relay> relays = Relay.run(swap.run(peers), directory, peers);
-      Submission submission = new Submission(banks, directory, relays, brief.scrambler());
-      Parcels.send(courier, spec.hub(), FlowLinks.TOPIC, submission.agree(quotas, peers));
-      return new Searched(submission.links(), found);
+      Tracing tracing = new Tracing(banks, dealings, peers, quotas, brief);
+      WatchedFlows past = WatchedFlows.decode(brief.watchedBefore());
+      try (var found = new Aside<>("watches", () -> watched.follow(tracing, quotas, past))) {
+        // An earlier release goes no further until it has its answers, so a failure must show
+        // first.
+        if (spec.level() < Levels.FOURTH) {
+          var _ = found.await();
+        }
+        // A peer that only a watch has brought in must not change the lists.
+        Peers ofLists = banks - 1 > Quotas.FEWEST_PEERS ? peers.narrowed(wanted) : peers;
+        List<Relay> relays = Relay.run(swap.run(ofLists), directory, ofLists);
+        Submission submission = new Submission(banks, directory, relays, brief.scrambler());
+        Parcels.send(courier, spec.hub(), FlowLinks.TOPIC, submission.agree(quotas, ofLists));
+        return new Searched(submission.links(), found.await());
+      }
     }
 
     /** An account may be in several flows, tonight's and earlier ones. */
