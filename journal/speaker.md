@@ -70,9 +70,15 @@ A bank of 7.4 million ids was replayed, from its names to the end of both swaps.
 | Sorting the bins | 40 | 20 | One pass into cells, which moves all three columns |
 | Mirrors | 70 | 56 | Bits by line, and no adding up without a reversal |
 | Coding supports and classes | 25 | 15 | Plain columns, from level 4. The tape that was decoded had the old form. |
-| All of it, with the whole roster | 540 | 415 | |
 
-**That is a quarter, and not "far cheaper".** Three things that the replay cannot show should matter more.
+All of it, with the whole roster, in CPU seconds of three warm runs side by side:
+
+| | Before | After |
+|---|---|---|
+| That bank, with 6 million accounts | 4.2, 4.2, 4.0 | 3.5, 3.7, 3.4 |
+| `--free-choice 0.85`, with 1.2 million among 8.3 million ids | 4.7, 4.7, 4.7 | 4.2, 4.0, 3.7 |
+
+**That is a sixth, and not "far cheaper".** Three things that the replay cannot show should matter more.
 
 - **The dictionary went through the node and its pipe**, six times a bank, or 43 GB a round. An engine now reads each page from its voter's file.
 - **A gateway passed some 13,000 short messages** for slices and pieces, half of them ahead of the first pairs. They now go in bundles, about 600.
