@@ -39,6 +39,8 @@ public final class Background {
   /** As node.options and engine.options give the compilers, and Java's lowest priority. */
   private static final int NICE = 5;
 
+  private static final int NICE_BEHIND = 10;
+
   private static final long CALLING_THREAD = 0;
   private static final long NO_FLAGS = 0;
 
@@ -51,6 +53,8 @@ public final class Background {
   private static final @Nullable MethodHandle SET_ATTRIBUTES = findSetAttributes();
 
   private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
+
+  private static final ThreadLocal<Boolean> IS_BEHIND = ThreadLocal.withInitial(() -> false);
 
   private Background() {}
 
@@ -108,13 +112,27 @@ public final class Background {
   static void enter() {
     THREADS.removeIf(thread -> !thread.isAlive());
     THREADS.add(Thread.currentThread());
+    setNice(NICE);
+  }
+
+  /** Has the calling background thread give way to the others, for good. */
+  static void fallBehind() {
+    IS_BEHIND.set(true);
+    setNice(NICE_BEHIND);
+  }
+
+  static boolean isBehind() {
+    return IS_BEHIND.get();
+  }
+
+  private static void setNice(int nice) {
     if (SET_ATTRIBUTES == null) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_INT, NICE_OFFSET, NICE);
+      attributes.set(JAVA_INT, NICE_OFFSET, nice);
       attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
       attributes.set(JAVA_INT, POLICY_OFFSET, SCHED_BATCH);
       var _ = (long) SET_ATTRIBUTES.invokeExact(CALLING_THREAD, attributes, NO_FLAGS);

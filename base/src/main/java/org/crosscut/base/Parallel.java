@@ -10,6 +10,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,9 @@ public final class Parallel {
           1, Integer.getInteger("crosscut.threads", Runtime.getRuntime().availableProcessors()));
   private static final int MOST_WAITING = 12;
   private static final ForkJoinPool POOL =
-      new ForkJoinPool(THREADS, Parallel::newThread, null, false);
+      new ForkJoinPool(THREADS, pool -> newThread(pool, false), null, false);
+  private static final ForkJoinPool POOL_BEHIND =
+      new ForkJoinPool(THREADS, pool -> newThread(pool, true), null, false);
   private static final ThreadLocal<@Nullable Integer> MOST = new InheritableThreadLocal<>();
 
   /** Works on the indices from {@code from}, inclusive, to {@code to}, exclusive. */
@@ -61,12 +64,13 @@ public final class Parallel {
   private Parallel() {}
 
   /** A round fills every core, and must give way to the threads that answer clients. */
-  private static ForkJoinWorkerThread newThread(ForkJoinPool pool) {
+  private static ForkJoinWorkerThread newThread(ForkJoinPool pool, boolean isBehind) {
     ForkJoinWorkerThread thread =
         new ForkJoinWorkerThread(pool) {
           @Override
           protected void onStart() {
             Background.enter();
+            if (isBehind) Background.fallBehind();
           }
         };
     thread.setPriority(Thread.MIN_PRIORITY);
@@ -93,6 +97,25 @@ public final class Parallel {
     }
   }
 
+  /**
+   * Runs the body on threads that get a third as much of a contested core as those of other loops.
+   * It is for work that nobody waits for yet.
+   */
+  public static <T> T behind(Supplier<T> body) {
+    Aside<T> work =
+        new Aside<>(
+            "behind",
+            () -> {
+              Background.fallBehind();
+              return body.get();
+            });
+    try {
+      return work.await();
+    } finally {
+      work.stop();
+    }
+  }
+
   private static int most() {
     return Objects.requireNonNullElse(MOST.get(), THREADS);
   }
@@ -105,13 +128,14 @@ public final class Parallel {
   private static void forEach(int tasks, int furtherThreads, IntConsumer task) {
     Loop loop = new Loop(tasks, task);
     int threads = most();
+    ForkJoinPool pool = Background.isBehind() ? POOL_BEHIND : POOL;
     Runnable help =
         () -> {
           MOST.set(threads);
           loop.run();
         };
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
-      if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(help)))) break;
+      if (!ThreadSupply.attempt(() -> pool.execute(Halt.passOn(help)))) break;
     }
     for (int helper = Math.min(furtherThreads, tasks - threads); helper > 0; helper--) {
       if (!ThreadSupply.attempt(Background.unstarted("waiting", Halt.passOn(loop))::start)) break;
@@ -136,7 +160,7 @@ public final class Parallel {
   public static <T> List<T> mapWithWaits(int tasks, IntFunction<T> task) {
     List<T> results = new ArrayList<>(Collections.nCopies(tasks, null));
     int further =
-        most() == THREADS && !Objects.equals(MOST.get(), 1)
+        most() == THREADS && !Background.isBehind() && !Objects.equals(MOST.get(), 1)
             ? Math.clamp(MOST_WAITING - THREADS, 0, THREADS)
             : 0;
     forEach(tasks, further, index -> results.set(index, task.apply(index)));

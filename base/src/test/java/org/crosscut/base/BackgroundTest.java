@@ -1,13 +1,16 @@
 package org.crosscut.base;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class BackgroundTest {
@@ -27,6 +30,15 @@ class BackgroundTest {
     Background.start("test", inside);
     assertEquals("policy 3, nice 5", inside.get());
     assertEquals(before, scheduling());
+  }
+
+  @Test
+  void loopsBehindOthersGiveWayFurtherAndLeaveTheOthersAlone() {
+    assumeTrue(Files.exists(STATUS));
+    Supplier<Set<String>> ofLoop =
+        () -> Set.copyOf(Parallel.map(200, _ -> assertDoesNotThrow(BackgroundTest::scheduling)));
+    assertEquals(Set.of("policy 3, nice 10"), Parallel.behind(ofLoop));
+    assertEquals(Set.of("policy 3, nice 5"), new Aside<>("test", ofLoop).await());
   }
 
   private static String scheduling() throws IOException {

@@ -5,11 +5,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.crosscut.base.Aborted;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.wire.GhostClasses;
 
 /**
  * The couriers of one attempt, in memory. Any of a site's ranks may send, and any may receive a
@@ -25,6 +27,10 @@ public final class Switchboard {
   }
 
   private record Address(int from, int to, String topic) {}
+
+  /** Several of a bank's ranges send these, so that the peers wait only for the fastest. */
+  private static final Set<String> OF_EACH_RANGE =
+      Set.of("align", GhostClasses.SUPPORT_TOPIC, GhostClasses.TOPIC);
 
   private final UnaryOperator<Message> link;
   private final List<Message> sent = new ArrayList<>();
@@ -86,8 +92,7 @@ public final class Switchboard {
 
   private synchronized void deliver(Message message) {
     byte[] earlier = bodies.put(new Address(message.from, message.to, message.topic), message.body);
-    // Each of a bank's ranges aligns for itself.
-    if (message.topic.startsWith("align/") && Arrays.equals(earlier, message.body)) return;
+    if (OF_EACH_RANGE.contains(message.kind()) && Arrays.equals(earlier, message.body)) return;
     if (earlier != null) {
       throw new IllegalStateException("topic " + message.topic + " was used twice");
     }

@@ -64,15 +64,14 @@ public final class Naming implements AutoCloseable {
   private RowMap run() {
     List<Long> cuts = new ArrayList<>();
     List<Roll> rolls = new ArrayList<>();
-    List<int[]> mirrored = new ArrayList<>();
+    List<int[]> mirrored;
     try (var _ = progress.span("pseudonyms")) {
-      // With more, these long loops would hold the pool's threads, and leave the fold only its own.
-      Parallel.withAtMost(
-          Math.max(2, Parallel.threads() / 2),
-          () -> {
+      // The other range can answer the peers without these, but not without this one's rates.
+      mirrored =
+          Parallel.behind(() -> {
             rolls.addAll(hashAndSort(cuts));
             int[] own = rolls.get(bank).id();
-            mirrored.addAll(new MirroredPayees(voters, spec, own, brief.accounts()).byPeer());
+            return new MirroredPayees(voters, spec, own, brief.accounts()).byPeer();
           });
     }
     Numbers numbers = awaitNumbers();

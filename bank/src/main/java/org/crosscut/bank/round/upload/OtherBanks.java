@@ -19,7 +19,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements P
 
   @Override
   public byte[][] swapSupport(byte[] byVertex) {
-    post.send(
+    post.sendTwice(
         post.ghostPieces(),
         GhostClasses.SUPPORT_TOPIC,
         piece -> {
@@ -41,7 +41,7 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements P
 
   @Override
   public byte[] swapClasses(byte[] byRow) {
-    post.send(
+    post.sendTwice(
         post.paidPieces(),
         GhostClasses.TOPIC,
         piece -> {

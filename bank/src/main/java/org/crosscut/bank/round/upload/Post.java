@@ -166,6 +166,15 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, Supplie
             i -> encode.apply(pieces.get(i)));
   }
 
+  /** The same, but two ranks send each, so that the peers wait only for the faster. */
+  void sendTwice(List<Piece> pieces, String topic, Function<Piece, byte[]> encode) {
+    bundles(topic)
+        .send(
+            places(pieces),
+            turn -> Math.floorMod(turn - team.rank(), team.size()) < 2,
+            i -> encode.apply(pieces.get(i)));
+  }
+
   private Bundles bundles(String topic) {
     return new Bundles(spec, courier, topic, PIECES_A_BUNDLE);
   }
