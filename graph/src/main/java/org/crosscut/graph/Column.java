@@ -145,13 +145,6 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     return new Column(count, low, outside, high, place);
   }
 
-  /** Brings both ends of a range into the cache, and returns a number of no meaning. */
-  int touch(int from, int to) {
-    if (from == to || !low.isInt()) return 0;
-    return bytes.get(ValueLayout.JAVA_BYTE, (long) from * Integer.BYTES)
-        + bytes.get(ValueLayout.JAVA_BYTE, (to - 1L) * Integer.BYTES);
-  }
-
   private long highAt() {
     return Lanes.bytes(count, low.width);
   }

@@ -18,7 +18,6 @@ public final class Rows {
   private static final int LONGEST_SPAN = 4096;
 
   private static final int RUN = 3;
-  private static final int FEW_RUNS = 4;
 
   private final Entries entries;
   private final Graph.@Nullable Weigher weigher;
@@ -32,9 +31,6 @@ public final class Rows {
   private int[] runs = new int[0];
 
   private int runsEnd;
-
-  /** Only so that the compiler keeps the fetches. */
-  private int fetched;
 
   private int count;
   private int[] start = new int[1];
@@ -164,7 +160,6 @@ public final class Rows {
   }
 
   private void decode(Shelf shelf, int[] into) {
-    if (runsEnd > FEW_RUNS * RUN) fetch(shelf);
     for (int run = 0, at = 0, end; run < runsEnd; run = end) {
       end = endOfSpan(run);
       int from = runs[run + 1];
@@ -181,15 +176,6 @@ public final class Rows {
         System.arraycopy(span, runs[i + 1] - from, into, at, length);
       }
     }
-  }
-
-  /** Alone in a loop, the runs' misses of the cache overlap. */
-  private void fetch(Shelf shelf) {
-    int sum = fetched;
-    for (int run = 0; run < runsEnd; run += RUN) {
-      sum += shelf.touch(runs[run], runs[run + 1], runs[run + 2]);
-    }
-    fetched = sum;
   }
 
   /** The end of the runs that follow this one closely. */

@@ -91,13 +91,6 @@ public final class Shelf {
     Reference.reachabilityFence(this);
   }
 
-  /** As {@link Column#touch}. */
-  int touch(int index, int from, int to) {
-    int any = columns[index].touch(from, to);
-    Reference.reachabilityFence(this);
-    return any;
-  }
-
   public void close() {
     if (mapping != null) {
       mapping.clean();
