@@ -1,5 +1,7 @@
 package org.crosscut.graph;
 
+import java.util.function.LongFunction;
+import java.lang.foreign.Arena;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
@@ -28,6 +30,7 @@ import org.crosscut.base.codec.ByteWriter;
 public record Column(int count, Field low, int outside, Field high, MemorySegment bytes) {
   private static final int SAMPLED = 128;
   private static final int WORDS_A_COUNT = 8;
+  private static final int MOST_LENT = 1 << 19;
   private static final ValueLayout.OfLong FLAGS = ValueLayout.JAVA_LONG_UNALIGNED;
 
   /** A part of each number: the base, plus so many bits shifted up. */
@@ -119,10 +122,13 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
 
   /** A plain column of four bytes for each, whose size depends on their number alone. */
   public static Column ofInts(int[] values, int from, int to) {
-    MemorySegment bytes =
-        MemorySegment.ofArray(new byte[Math.toIntExact(Lanes.bytes(to - from, Integer.SIZE))]);
+    MemorySegment bytes = onHeap(Lanes.bytes(to - from, Integer.SIZE));
     Lanes.copy(MemorySegment.ofArray(values), (long) from * Integer.BYTES, bytes, 0, to - from);
     return new Column(to - from, Field.INT, 0, Field.NONE, bytes);
+  }
+
+  private static MemorySegment onHeap(long bytes) {
+    return MemorySegment.ofArray(new byte[Math.toIntExact(bytes)]);
   }
 
   /** Appends it to a message. */
@@ -169,25 +175,36 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     private long[] flags = new long[0];
     private MemorySegment flagBytes = MemorySegment.ofArray(flags);
     private int[] highs = new int[0];
+    private MemorySegment lent = MemorySegment.NULL;
 
     /** A column on the heap. */
     public Column write(int[] values, int from, int to) {
       Field all = Field.around(values, from, to);
-      return write(values, from, to, all, all.window(values, from, to));
+      return write(values, from, to, all, all.window(values, from, to), Column::onHeap);
     }
 
     /** A plain one. */
     public Column writePlain(int[] values, int from, int to) {
-      Field all = Field.around(values, from, to);
-      return write(values, from, to, all, all.plain(values, from, to));
+      return writePlain(values, from, to, Column::onHeap);
     }
 
-    private Column write(int[] values, int from, int to, Field all, Field low) {
+    private Column writePlain(int[] values, int from, int to, LongFunction<MemorySegment> room) {
+      Field all = Field.around(values, from, to);
+      return write(values, from, to, all, all.plain(values, from, to), room);
+    }
+
+    /** One that lasts only until the next, and is written to a file with no further copy. */
+    Column lendPlain(int[] values, int from, int to) {
+      if (lent.byteSize() == 0) lent = Arena.ofAuto().allocate(MOST_LENT);
+      return writePlain(
+          values, from, to, bytes -> bytes > MOST_LENT ? onHeap(bytes) : lent.asSlice(0, bytes));
+    }
+
+    private Column write(int[] values, int from, int to, Field all, Field low, LongFunction<MemorySegment> room) {
       int outside = low.width >= all.width ? 0 : listOutside(values, from, to, low);
       Field high = Field.around(highs, 0, outside);
       Column column = new Column(to - from, low, outside, high, MemorySegment.NULL);
-      MemorySegment bytes =
-          MemorySegment.ofArray(new byte[Math.toIntExact(column.countAt(column.words()))]);
+      MemorySegment bytes = room.apply(column.countAt(column.words()));
       lanes.pack(values, from, to, low, bytes, 0);
       lanes.pack(highs, 0, outside, high, bytes, column.highAt());
       MemorySegment.copy(flagBytes, FLAGS, 0, bytes, FLAGS, column.flagsAt(), column.words());

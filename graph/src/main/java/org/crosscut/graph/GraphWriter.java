@@ -52,8 +52,8 @@ public final class GraphWriter {
   public void write(int from, int to, int[] rowStart, int[] slot, int[] code, Column.Coder coder) {
     int size = rowStart[to - from];
     System.arraycopy(rowStart, 1, start, from + 1, to - from);
-    targets.put(from / Graph.PAGE_ROWS, coder.writePlain(slot, 0, size));
-    weights.put(from / Graph.PAGE_ROWS, coder.writePlain(code, 0, size));
+    targets.putPlain(from / Graph.PAGE_ROWS, coder, slot, size);
+    weights.putPlain(from / Graph.PAGE_ROWS, coder, code, size);
     count.add(size);
   }
 

@@ -48,6 +48,11 @@ public final class Shelf {
     System.arraycopy(base.columns, 0, columns, 0, columns.length);
   }
 
+  /** Puts a plain column of so many values. */
+  void putPlain(int index, Column.Coder coder, int[] values, int size) {
+    put(index, spill == null ? coder.writePlain(values, 0, size) : coder.lendPlain(values, 0, size));
+  }
+
   public void put(int index, Column column) {
     length[index] = column.bytes().byteSize();
     if (spill == null) {
