@@ -14,8 +14,7 @@ import org.crosscut.spectral.pass.Marks;
 
 /**
  * Marks most of a rank's part of the giant component, in one pass that looks at few entries. A row
- * that is not marked yet joins if a neighbour is. Rows are read from the last, so mostly their last
- * neighbour is marked. Where it is not, a row that joins also marks its neighbours in its stripe.
+ * that is not marked yet joins if a neighbour is, and then marks its neighbours in its stripe.
  *
  * <p>Stripes are read in waves, and each sees of the others only what earlier waves have marked. So
  * the set does not depend on threads, as nothing may that a rank sends. And a wave can be read
@@ -130,36 +129,19 @@ public final class Flood {
   }
 
   private void run(Stripe stripe, Rows rows) {
-    for (int to = stripe.to, from; to > stripe.from; to = from) {
-      from = Math.max(stripe.from, (to - 1) & -Graph.ROWS_A_CHUNK);
+    for (int from = stripe.from, to; from < stripe.to; from = to) {
+      to = from + Math.min(stripe.to - from, Graph.ROWS_A_CHUNK);
       rows.read(from, to);
       int[] start = rows.start();
       int[] target = rows.target();
-      for (int word = (to - 1) & -Long.SIZE; word >= from; word -= Long.SIZE) {
-        long dry = ~marks[word >>> 6] & -1L >>> -Math.min(Long.SIZE, to - word);
-        long easy = lastIsMarked(stripe, word, dry, start, word - from, target);
-        marks[word >>> 6] |= easy;
-        for (dry &= ~easy; dry != 0; dry &= dry - 1) {
+      for (int word = from; word < to; word += Long.SIZE) {
+        long inRange = -1L >>> -Math.min(Long.SIZE, to - word);
+        for (long dry = ~marks[word >>> 6] & inRange; dry != 0; dry &= dry - 1) {
           int v = word + Long.numberOfTrailingZeros(dry);
           join(stripe, v, target, start[v - from], start[v - from + 1]);
         }
       }
     }
-  }
-
-  /** Of some of the 64 rows from a vertex on, which begin at this place among the starts. */
-  private long lastIsMarked(Stripe stripe, int first, long some, int[] start, int at, int[] target) {
-    long[] wet = marks;
-    Hoist.arrays(start, target, wet);
-    long found = 0;
-    for (long left = some; left != 0; left &= left - 1) {
-      int i = Long.numberOfTrailingZeros(left);
-      if (start[at + i + 1] == start[at + i]) continue;
-      int last = target[start[at + i + 1] - 1];
-      int u = last + ((first + i - last) & stripe.lacks(last));
-      found |= (wet[u >>> 6] >>> u & 1) << i;
-    }
-    return found;
   }
 
   private void join(Stripe stripe, int v, int[] target, int from, int to) {
