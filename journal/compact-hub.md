@@ -21,6 +21,8 @@ Labels then arrive in runs, and only the exceptions are sent: on the stand-in, `
 
 ## The rows
 
+They have since become [plain and unsorted](plain-rows.md).
+
 | Option | Bytes an entry at full size | Verdict |
 |---|--:|---|
 | Two arrays | 8 | Kept for tiles and coarse graphs |

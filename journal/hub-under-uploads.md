@@ -111,7 +111,7 @@ Two changes followed, and neither has been timed at this size.
   The exact cuts, by which the round is checked, are summed while the banks refine. At 40 million accounts the stage `labels` went from 8.5 CPU seconds to 5.9, and the hub's total rose by about 3.
 - **Reading the reversed edges took 9% of the merge**, which smaller runs had hidden: a batch has under a hundred edges for a bucket. Eight buckets are now read at once.
 
-What is left, in order:
+What was left, in order, and [what became of it](plain-rows.md):
 
 1. **Work that needs no far edge could fill the wait for the slowest bank.** Decoding near parts and searching tiles are about half of the merge. The search would have to judge rows without their far weights, and the near rows would be packed twice.
 2. **A slow machine sets the hub's time.** Strips cannot move, since a rank owns its rows.
