@@ -61,9 +61,8 @@ final class MergedRows {
         }
         if (parts.read(part, first + from, edges)) dealNear(listing, parts.reach(part));
       }
-      Counts.Range farKeys = far.of(page);
-      makeRows(farKeys, near.of(page));
-      twins.join(farKeys.keys(), farKeys.to(), first + from, start, slot, code);
+      makeRows(page);
+      twins.join(far.keys(page), far.size(page), first + from, start, slot, code);
       graph.write(from, to, start, slot, code, edges.coder);
       far.free(page);
       near.free(page);
@@ -99,17 +98,17 @@ final class MergedRows {
     return slots;
   }
 
-  private void makeRows(Counts.Range farKeys, Counts.Range nearKeys) {
+  private void makeRows(int page) {
     Arrays.fill(start, 0);
-    count(farKeys.keys(), farKeys.to(), start);
-    count(nearKeys.keys(), nearKeys.to(), start);
+    count(far.keys(page), far.size(page), start);
+    count(near.keys(page), near.size(page), start);
     int size = Counts.toStartsInPlace(start);
     System.arraycopy(start, 0, next, 0, start.length);
     slot = IntArrays.grow(slot, size, 0);
     code = IntArrays.grow(code, size, 0);
     byRow = LongArrays.grow(byRow, size, 0);
-    place(farKeys.keys(), farKeys.to(), next, byRow);
-    place(nearKeys.keys(), nearKeys.to(), next, byRow);
+    place(far.keys(page), far.size(page), next, byRow);
+    place(near.keys(page), near.size(page), next, byRow);
     split(byRow, size, slot, code);
   }
 

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
@@ -23,77 +22,39 @@ final class Piles {
   private static final int PAGE_BITS = Integer.numberOfTrailingZeros(Graph.PAGE_ROWS);
   private static final int IN_PAGE = Graph.PAGE_ROWS - 1;
 
-  private static final int AT_ONCE = 1 << 10;
-
-  /** Keys gather in the cache, and go to their pile so many at a time. */
-  private static final int HANDFUL = 64;
-
-  /** With a stride of a power of two, the handfuls would evict each other. */
-  private static final int STRIDE = HANDFUL + 8;
-
-  private final long[] someKeys = new long[AT_ONCE];
-  private final int[] somePages = new int[AT_ONCE];
-  private long[] handfuls = new long[0];
-
   /** The last that were used, which may still be in the cache. */
   private final Deque<long[]> spare = new ArrayDeque<>();
 
   // By page of the strip, and then for all other rows.
   private long[][] keys = new long[0][];
   private int[] sizes = new int[0];
-  private int[] inHand = new int[0];
 
   private int firstRow;
 
   /** For the rows in {@code [from, to)}, which begin a page. */
   void begin(int from, int to) {
+    if (keys.length > 0) free(keys.length - 1);
     firstRow = from;
     sizes = new int[Math.ceilDiv(to - from, Graph.PAGE_ROWS) + 1];
-    inHand = new int[sizes.length];
-    handfuls = LongArrays.grow(handfuls, sizes.length * STRIDE, 0);
     keys = new long[sizes.length][];
     Arrays.fill(keys, LongArrays.EMPTY_ARRAY);
   }
 
   /** Adds so many entries. Their rows and slots are each moved by a constant. */
   void add(int[] row, int rowShift, int[] slot, int slotShift, int[] code, int size) {
-    long[] key = someKeys;
-    int[] page = somePages;
-    int shift = rowShift - firstRow;
-    int others = sizes.length - 1;
-    Hoist.arrays(row, slot, code, key, page);
-    for (int from = 0, count; from < size; from += count) {
-      count = Math.min(AT_ONCE, size - from);
-      for (int i = 0; i < count; i++) {
-        key[i] = key(row[from + i] + shift, slot[from + i] + slotShift, code[from + i]);
-      }
-      System.arraycopy(row, from, page, 0, count);
-      for (int i = 0; i < count; i++) {
-        page[i] = Math.min((page[i] + shift) >>> PAGE_BITS, others);
-      }
-      gather(key, page, count);
+    long[][] piles = keys;
+    int[] filled = sizes;
+    int others = filled.length - 1;
+    Hoist.arrays(row, slot, code, piles, filled);
+    for (int e = 0, shift = rowShift - firstRow; e < size; e++) {
+      int place = row[e] + shift;
+      int page = Math.min(place >>> PAGE_BITS, others);
+      long[] pile = piles[page];
+      int at = filled[page]++;
+      if (at >= pile.length) pile = grow(page, at, at + 1);
+      pile[at] = key(place, slot[e] + slotShift, code[e]);
     }
-  }
-
-  private void gather(long[] key, int[] page, int count) {
-    long[] hands = handfuls;
-    int[] held = inHand;
-    Hoist.arrays(key, page, hands, held);
-    for (int i = 0; i < count; i++) {
-      int at = held[page[i]]++;
-      hands[page[i] * STRIDE + at] = key[i];
-      if (at == HANDFUL - 1) drop(page[i]);
-    }
-  }
-
-  /** Puts a page's handful on its pile. */
-  private void drop(int page) {
-    int count = inHand[page];
-    inHand[page] = 0;
-    if (page == sizes.length - 1) return;
-    long[] pile = grow(page, Math.addExact(sizes[page], count));
-    System.arraycopy(handfuls, page * STRIDE, pile, sizes[page], count);
-    sizes[page] += count;
+    filled[others] = 0;
   }
 
   /** The same for rows that ascend. */
@@ -103,9 +64,8 @@ final class Piles {
       int page = (row[from] + shift) >> PAGE_BITS;
       if (page >= sizes.length - 1) return;
       to = firstFrom(((page + 1) << PAGE_BITS) - shift, row, size);
-      drop(page);
       int at = sizes[page] - from;
-      long[] pile = grow(page, Math.addExact(at, to));
+      long[] pile = grow(page, sizes[page], Math.addExact(at, to));
       sizes[page] = at + to;
       Hoist.arrays(row, slot, code, pile);
       for (int e = from; e < to; e++) {
@@ -131,16 +91,18 @@ final class Piles {
     return (long) (row & IN_PAGE) << ROW_SHIFT | (long) slot << EntryCode.BITS | code;
   }
 
-  private long[] grow(int page, int length) {
+  private long[] grow(int page, int kept, int length) {
     long[] pile = keys[page].length == 0 && !spare.isEmpty() ? spare.pop() : keys[page];
-    keys[page] = LongArrays.grow(pile, length, sizes[page]);
+    keys[page] = LongArrays.grow(pile, length, kept);
     return keys[page];
   }
 
-  /** A page's keys so far. */
-  Counts.Range of(int page) {
-    drop(page);
-    return new Counts.Range(keys[page], 0, sizes[page]);
+  long[] keys(int page) {
+    return keys[page];
+  }
+
+  int size(int page) {
+    return sizes[page];
   }
 
   /** Once nothing more comes for a page, and its keys have been read. */
