@@ -1,12 +1,12 @@
 package org.crosscut.graph;
 
-import java.util.function.LongFunction;
-import java.lang.foreign.Arena;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
@@ -200,7 +200,8 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
           values, from, to, bytes -> bytes > MOST_LENT ? onHeap(bytes) : lent.asSlice(0, bytes));
     }
 
-    private Column write(int[] values, int from, int to, Field all, Field low, LongFunction<MemorySegment> room) {
+    private Column write(
+        int[] values, int from, int to, Field all, Field low, LongFunction<MemorySegment> room) {
       int outside = low.width >= all.width ? 0 : listOutside(values, from, to, low);
       Field high = Field.around(highs, 0, outside);
       Column column = new Column(to - from, low, outside, high, MemorySegment.NULL);

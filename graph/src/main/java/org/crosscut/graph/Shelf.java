@@ -50,7 +50,9 @@ public final class Shelf {
 
   /** Puts a plain column of so many values. */
   void putPlain(int index, Column.Coder coder, int[] values, int size) {
-    put(index, spill == null ? coder.writePlain(values, 0, size) : coder.lendPlain(values, 0, size));
+    put(
+        index,
+        spill == null ? coder.writePlain(values, 0, size) : coder.lendPlain(values, 0, size));
   }
 
   public void put(int index, Column column) {
