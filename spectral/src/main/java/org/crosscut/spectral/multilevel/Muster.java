@@ -64,7 +64,8 @@ final class Muster {
   /** Empty if the tile needs the long way. */
   static Optional<Tile.Found> search(Rows reader, Tiles.Cut cut, Tuning tuning, long seed) {
     double usualSize = Math.max(cut.cluster(), cut.block() / 2);
-    if (usualSize < FEWEST_IN_COMMUNITY) return Optional.empty();
+    // With k far too low, a tile would have too few balls for any test.
+    if (usualSize < FEWEST_IN_COMMUNITY || cut.rows() < 2 * usualSize) return Optional.empty();
     short[] label = new short[cut.rows() + 1];
     Arrays.fill(label, (short) Regions.FREE);
     label[cut.rows()] = Balls.FAR;

@@ -22,6 +22,10 @@ class MusterTest {
 
   /** Three blocks. An account of the first pays its own part, but for a share of its payments. */
   private static Optional<Tile.Found> search(IntUnaryOperator part, double across) {
+    return search(part, across, BLOCK);
+  }
+
+  private static Optional<Tile.Found> search(IntUnaryOperator part, double across, int cluster) {
     SplittableRandom random = new SplittableRandom(1);
     EdgeList edges = new EdgeList();
     for (int payment = 0; payment < 4 * ROWS; payment++) {
@@ -35,7 +39,7 @@ class MusterTest {
     }
     Graph graph = Graph.build(Team.SOLO, Partition.even(ROWS, 1), List.of(edges));
     return Muster.search(
-        graph.rows(), new Tiles.Cut(0, ROWS, BLOCK, BLOCK, ROWS), Tuning.DEFAULT, 1);
+        graph.rows(), new Tiles.Cut(0, ROWS, cluster, BLOCK, ROWS), Tuning.DEFAULT, 1);
   }
 
   @Test
@@ -52,6 +56,11 @@ class MusterTest {
   @Test
   void aBlockOfTwoCloseCommunitiesNeedsTheLongWay() {
     assertTrue(search(v -> v & 1, 0.08).isEmpty());
+  }
+
+  @Test
+  void aTileFarShorterThanAClusterNeedsTheLongWay() {
+    assertTrue(search(_ -> 0, 0, 8 * ROWS).isEmpty());
   }
 
   /** It has a fiftieth of the block's rows, and so is likely to get no ball. */
