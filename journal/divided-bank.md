@@ -179,7 +179,7 @@ The leader prepares nothing, so that it and a follower's free cores keep up the 
 
 - **Each new layout leaves a gap** of a few minutes with no district, in which a round reads the ledger. Keeping both layouts' districts would need twice the disk. A layout lasts a week unless it wears out.
 - **Workers gain little, and save no heap.** Six ranges were 1.3 times as fast as two. Beyond two, ranges need their own numbering of halos throughout the sampler. With eight, a range touched half of the accounts and a sixth of the ghosts, which would be 37% of the heap.
-  They also need districts that cost weak graphs less. Try a second search on the contracted districts. Workers prepare nothing.
+  They also need districts that cost weak graphs less. Workers have since got [a district each](a-district-a-worker.md).
 
 ## The time budget
 

@@ -32,7 +32,7 @@ A `Reunion` now joins such pieces along the pairs across the border, also throug
 | A whole district | 0.5 | 2e-11 | Refused |
 
 None of 4,000 random consortia broke ε in two districts, nor did any of the 25 audits of `MergedErrorTest`.
-**Still open:** only sets that no other holds are joined. One that spans the border inside a larger weak set gets its rates, but its cut is summed in halves.
+**Still open:** a set that spans the border inside another, whose cut is [under 16 times its own](a-district-a-worker.md#ranges-and-districts), gets its rates, but its cut is summed in halves.
 
 ## The way to the first pages
 
@@ -80,6 +80,34 @@ One range in a first round at full size (96ec38b1), from its profile. The engine
 **The aim for that way was 15 s, and is missed.** The first pairs fill the link for about 13 s, and the next came 17 s after them.
 In the warm round that followed, the median range had its tiles at second 9, its resistances at 29, and its fit at 66. It had the use of 2.0 to 2.6 cores, since the node, the tunnel and the feed share its machine.
 
+## The chain at full size
+
+Ranges used 2 to 2.6 of their four cores, and waited 20 s for each other. The aims were resistances by second 18, the fit by 35 and the measurement by 50. **All three are missed.**
+
+| Change | What it gained by itself |
+|---|---|
+| Threads of their own send and receive while a pass runs, and most arrays go only to a range's *halo* | On 136 million pairs a range sent 149 MB for 213, and waited 0.9 to 1.0 s for 1.1 to 1.6. The whole took 8.7 to 10.3 s, for 9.5 to 10.3, so no gain was shown. Those were two processes on quiet cores, which burnt 8 ns a byte at each end. |
+| Degrees and cores begin while the share is folded, and fill the waits | At full size both ranges of a healthy bank now use 3.0 to 3.5 cores until their resistances are nearly done. |
+| Large blocks are dealt among the districts | The first had them all, and cost 31.8 CPU s against 27.8. Not measured afterwards. |
+| A mark floods each tile before bridges are sought | 0.55 → 0.32 CPU s on 80 million pairs |
+| Lanes for another range leave in one go | It had taken forty round trips, and 0.8 s. Not measured afterwards. |
+| Names give way to the rates, and both ranges send the support and classes | See below |
+
+With the first two, a warm round at full size (39b0f6ee) had the median range's resistances at second 26, its fit at 57 and its measurement at 75. They had been at 28, 55 and 73. **So those changes gained two seconds, and the rest of the chain lost them again.**
+I had taken the fold for bound by the disk, and the waits for the network's. Both guesses were wrong: a healthy range is short of CPU until second 20, and then idles for 12 s.
+
+**It waits for the slowest of 18.** Two ranges lost a quarter of their cores to their hosts, and took up to twice their partners' CPU time. One had its resistances and names at 36, and no bank could draw before that. The other ended its fit at 72, and its measurement at 98.
+Names are a third of the work before the first swap, and both ranges do them. So they now run at a lower priority, and whichever range has them first answers the peers. By arithmetic that swap then comes at 29, for 37.
+
+Nothing spares a slow range its own tiles. These were not built:
+
+| Idea | Why not |
+|---|---|
+| The faster range takes tiles before the draw | It needs the district's modes and cuts, about 320 MB, from the range that has least time to send them. |
+| Ranges claim small districts as they fold | It sees only the first 15 s, and the second slow range was healthy until then. More districts also cost edges. |
+| A range searches the other district while it idles | 700 CPU s more in all, and twice the files |
+| Cores stand in the layout, guarded by the weight that has left each tile | A layout lasts a week, in which a quarter of a window leaves. Cores from a voter's own pin would make the sample depend on who draws it. |
+
 ## What did not help
 
 | Idea | Result |
@@ -90,7 +118,7 @@ In the warm round that followed, the median range had its tiles at second 9, its
 | A vertex's running degree in one word, and a price's two sums side by side | No gain that four runs could show |
 | One account stands for the largest component when outliers are joined | No gain |
 | Sure pairs, before the rates | Not built. The last pages wait for the fit and not for the link, so that would have to be quicker first. They also add 3.6% to the bytes. |
-| Only the ghosts near the border travel | Not built. About 100 MB a range, or half a second, and a survivor would have to work out the rest. |
+| Only the ghosts near the border travel | Now so for all but the rates, which a survivor needs whole |
 
 ## What is left
 
