@@ -142,6 +142,8 @@ While the speaker aligned the names, 400 MB of them went that way at full size, 
 
 ### Faults
 
+[Later work](one-fault.md) extends this to any number of ranges, and finds a slow one sooner.
+
 A round has three *steps*: rates, sample and close. A step ends when the leader has all that both ranges have sent, and each has heard so from the other. Without that, a range could finish a step whose pages died with its partner, and the hub would wait for ever.
 
 Ranges are not replayed, because they send each tile's part as it is done, in no fixed order. The one in trouble leaves, and the other builds the whole share and repeats its present step. What was sent twice has the same bytes, and crosses no link again.

@@ -75,4 +75,4 @@ small round that loses a leader. So the size is a setting, and a porter tells ea
 
 ## Not done
 
-A team that lacks a rank is not taken over, although a spare could replay that one. Losing a worker together with the leader still costs the site's work.
+A team that lacked a rank was not taken over, although a spare could replay that one. [Now it is](one-fault.md#the-hub).
