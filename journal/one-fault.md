@@ -13,7 +13,7 @@ Unless stated, figures are arithmetic on [the round of 141 s](where-the-time-goe
 A slow node is stopped for 30 ms in every 40, too briefly to count as absent. A slow disk takes 0.1 s more for each sync. Each round's cuts must hold exactly what was acknowledged.
 Pseudonyms and cuts differ between rounds, so clusters are compared with the planted ones, and may lose 0.03 of the clean round's Rand index.
 
-It ran 31 faults at 300,000 and 1.2 million accounts, on eight crowded cores, so nothing was pinned. Clean rounds took 4 to 39 s and varied twofold, and at least one fault came after its round. So it found stalls, and gives no costs.
+It ran 35 faults at 300,000 and 1.2 million accounts, on eight crowded cores, so nothing was pinned. Clean rounds took 4 to 46 s and varied twofold, and at least one fault came after its round. So it found stalls, and gives no costs.
 None was refused, and no Rand index fell by more than 0.001. The slowest acknowledgment took 0.9 s after a leader's death and 1.8 s after its pause, which had been 6 s.
 
 ## The hub
@@ -62,7 +62,7 @@ A seat crawls when its share has been under 0.4 of its peers' median for 8 s of 
 What all machines suffer cancels, and compiling counts as work. The node's own CPU time counts as the engine's, or the hub's leader would crawl under the uploads.
 A processor that is simply slower gets all the time that it wants, and is not found.
 
-In a first round at full size, sound engines got 0.5 to 1.0 of what they wanted in each long stage, and three rounds raised no false alarm. One range fell to 0.4 in the close, which cost 11 s where a takeover would have cost about 40. So a crawl in the last stages is waited for.
+In a first round at full size, sound engines got 0.5 to 1.0 of what they wanted in each long stage, and two clean rounds raised no false alarm. One range fell to 0.4 in the close, which cost 11 s where a takeover would have cost about 40. So a crawl in the last stages is waited for.
 A leader that crawls gives way once another node has its seat's work, since all messages and batches pass through it.
 
 ## At full size
@@ -72,7 +72,7 @@ One round each on 32 machines, at 39b0f6ee. A clean one took 148 s, but hosts wi
 | Fault | Cost | Why | Changed since |
 |---|---|---|---|
 | A hub follower is killed in the solve | 100 s | The replay took 70 s, of which it idled 30 for lost pages, with 64 asked ahead. Its node then read 60 GB of rows back from disk. | 256 are asked ahead. The heap shrinks after the merge if the rows would not fit beside it. |
-| The hub's leader is killed as the uploads begin | 100 s | Three elections. One machine still had the large heap of the round before, and read its rows from disk. The other three held a quarter each with 7.9 GB to spare. | The same, and [the call that rang](#three-stalls-that-were-no-slowness) |
+| The hub's leader is killed as the uploads begin | 100 s | Three elections. One machine still had the large heap of the round before, and read its rows from disk. The other three held a quarter each, and read under 1 GB. | The same, and [the call that rang](#three-stalls-that-were-no-slowness) |
 | A range is killed at 35 s, and at another bank one is at a quarter of its speed from 10 s | About 60 s to the last sample | Found at once, and in 11 s. The survivor then had 394 CPU s to do on four cores before its sample passed. | Nothing |
 | A bank's leader is paused | Hidden by those | Acknowledgments resumed in 1.3 s | |
 | A bank's leader has a disk of 10 MiB/s and 100 operations a second | Hidden, but its ranges began 18 s late | It was found crawling after about 30 s, but led until 145 s. **Acknowledgments paused for 5.8 s.** | It gives way when found. Until then acknowledgments are still slow. |
