@@ -63,7 +63,7 @@ What all machines suffer cancels, and compiling counts as work. The node's own C
 A processor that is simply slower gets all the time that it wants, and is not found.
 
 In a first round at full size, sound engines got 0.5 to 1.0 of what they wanted in each long stage, and two clean rounds raised no false alarm. One range fell to 0.4 in the close, which cost 11 s where a takeover would have cost about 40. So a crawl in the last stages is waited for.
-A leader that crawls gives way once another node has its seat's work, since all messages and batches pass through it.
+A leader that crawls gives way once another node has its seat's work, since all messages and batches pass through it. On real processes that has run only at a bank, with an alarm five times as quick, since small rounds end too soon.
 
 ## At full size
 
