@@ -54,16 +54,16 @@ A tail belongs to the voter whose pin it follows, so a worker reads it from ther
 
 Nine real banks shared one quiet machine, fed with `--accounts 6000000 --free-choice 0.85 --first-bank 0.25`. The first had about 22 million pairs, and each of its workers two pinned cores. These are of the third round, one run each:
 
-| Ranges | 1 | 2 | 4 |
-|---|--:|--:|--:|
-| CPU s of a range's engine, over the whole round | 26.8 | 16.7 | 13.0 |
-| Efficiency, by that CPU | | 80% | **52%** |
-| Seconds from the fold to the measurement, with waits for peers | 11.0 | 9.0 | 8.3 |
-| Live heap, MB | 452 | 476 | **445** |
-| A worker's standing files, MB | | 128 | 80 |
-| Bytes an account | 36.3 | 36.5 | 36.7 |
+| Ranges | 1 | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| CPU s of a range's engine, over the whole round | 26.8 | 16.7 | 13.0 | 18.1 |
+| Efficiency, by that CPU | | 80% | **52%** | **19%** |
+| Seconds from the fold to the measurement, with waits for peers | 11.0 | 9.0 | 8.3 | **13.8** |
+| Live heap, MB | 452 | 476 | 445 | **414** |
+| A worker's standing files, MB | | 128 | 80 | 54 |
+| Bytes an account | 36.3 | 36.5 | 36.7 | 36.6 |
 
-The run with eight timed out in its script. Elsewhere, eight workers were added under a live feed, and the next round's cuts were exact.
+**Eight were slower than one.** They ran later, on a newer build (a122d068). Their measurement took 7.1 s and 8.4 CPU s at each range, and I did not find why. Their cuts were exact, as they were where eight workers were added under a live feed.
 
 The sampler alone, on 71 million pairs of the month, before merchants' links were split. Each rank was a process on two pinned cores, which burnt 8 ns a byte at each end:
 
