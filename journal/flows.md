@@ -186,6 +186,10 @@ At about 160 ns a pair on that machine, the search is still at three or four tim
 **At full size** (39b0f6ee) a speaker then took 113 CPU seconds, not the 90 that I expected. The fastest had scanned by second 27, one that lost 15% of its cores by 40, and all had sent their links by 53.
 But flows ended at 81, since **the links stood behind 400 MB of pages** in the gateway's queue. No replay could have shown that. They now overtake.
 
+**The aim of 70 s is still missed.** In one warm round at a122d068, on worse hosts, flows ended at 82 s. Scans ended between seconds 22 and 48, the last at a leader that lost 23% of its cores. The links left at about 63, and the hub answered at 81, while its first rank lost 33% and took in pages.
+No span times the join there, so that round does not show what the overtaking gained. With new engines, the round before took 118 s. Flows held up neither round.
+Next I would time the join, and give it to a rank that does not lead, or to threads of its own. The 15 s from the meeting to the links use under two cores.
+
 **Watches read the cut again**, for their own links and at each hop, and a bank that is asked does so too. A reading now sorts only the wanted accounts' sums: about 5 CPU seconds on *Towns*, from 9 or 10, in single cold runs.
 The hops run beside the lists' swaps. No round at full size has had a watch. By that figure each reading takes over 10 s there, so **watches can still make flows the last to end**.
 

@@ -85,7 +85,7 @@ All of it, with the whole roster, in CPU seconds of three warm runs side by side
 - The roster is coded beside the resistances, and no longer between the two halves of a swap.
 
 At full size (39b0f6ee) a range spent 20 CPU seconds on all this: 4.7 on mirrors, 3 each on hashing and sorting, 2.6 on seats, 2.3 on alignment, and 1.8 each on the roster and the swaps. Half of the ranges had their seats at second 25, for 32.
-One that lost a quarter of its cores had them at 36, and **the first pairs still left at 44**.
+One that lost a quarter of its cores had them at 36, and **the first pairs still left at 44**. So they did at a122d068, with the roster moved.
 
 The guess from mirrors held all sums of one payee at once, which for the month's merchants was 200 MB at 1.5 million accounts. It now goes by pair, in bounded batches.
 
