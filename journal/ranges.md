@@ -97,7 +97,9 @@ With the first two, a warm round at full size (39b0f6ee) had the median range's 
 I had taken the fold for bound by the disk, and the waits for the network's. Both guesses were wrong: a healthy range is short of CPU until second 20, and then idles for 12 s.
 
 **It waits for the slowest of 18.** Two ranges lost a quarter of their cores to their hosts, and took up to twice their partners' CPU time. One had its resistances and names at 36, and no bank could draw before that. The other ended its fit at 72, and its measurement at 98.
-Names are a third of the work before the first swap, and both ranges do them. So they now run at a lower priority, and whichever range has them first answers the peers. By arithmetic that swap then comes at 29, for 37.
+Names are a third of the work before the first swap, and both ranges do them. So they now run at a lower priority, and whichever range has them first answers the peers.
+I expected that to gain 8 s. With every change above, a warm round (a122d068) had the median range's resistances at 31, its fit at 57 and its measurement at 76, and the last range's at 36, 69 and 97.
+That is one round, with other changes to the names, on hosts that took up to a quarter of a bank's machine. **It shows no gain.**
 
 Nothing spares a slow range its own tiles. These were not built:
 
