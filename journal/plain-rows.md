@@ -3,18 +3,19 @@
 **Problem.** At full size the hub's components were known 33 s after the last byte. The merge cost 150 ns for each of four billion entries, and [two thirds of it](hub-under-uploads.md#at-full-size) could begin only with the slowest bank's far weights.
 The aim was 5 s, also with banks 15 s apart and with one machine a third slower.
 
-`bench hub` now makes its uploads beforehand and lets them come at a pace. At full size, with five ranks in one process on 16 quiet cores and uploads of 33 s, once each:
+**On machines that aim was missed**: [a warm round](#on-machines) took 12 s, and a cold one with a starved voter 38.
 
-| | Before (f199a229) | After (2f5d8536) | … banks in step |
-|---|--:|--:|--:|
-| Seconds from the last byte to the components, banks 15 s apart | 30.8 | **4.6** | 3.6 |
-| CPU seconds after the last byte | 386 | 59 | 45 |
-| … until the far weights are in | 283 | 174 | 159 |
-| … rows, degrees, flood and tiles | 451 | 285 | 266 |
-| … components | 46 | 7 | 8 |
-| Files, GB | 17.1 | 23.1 | 23.1 |
+`bench hub` now makes its uploads beforehand and lets them come at a pace. These are single runs at full size, with five ranks in one process on a quiet machine, and uploads of 33 s. They have no network, and the later ones have the solver's cheaper tiles.
 
-That has no network and no slow machine, and includes the solver's cheaper tiles. [On machines](#on-machines) the aim was missed at first.
+| Commit | Cores | Banks apart, s | From the last byte to the components, s | CPU s before the far weights | … and after |
+|---|--:|--:|--:|--:|--:|
+| Before (f199a229), the machine's first run | 16 | 15 | 30.8 | 283 | 496 |
+| Plain rows (2f5d8536) | 16 | 15 | **4.6** | 174 | 292 |
+| | 16 | 0 | 3.6 | 159 | 274 |
+| With streams and early decoding (a122d068) | 11 | 15 | **5.9** | 166 | 230 |
+| … the machine's first run | 16 | 15 | 21.8 | 233 | 431 |
+
+A fresh machine's first run cost up to two thirds more, probably since its host had yet to supply the memory. So the first row overstates the gain. By the profiles below it is about 40% of the CPU.
 
 Other figures are from profiles at 60 million accounts with full-size blocks, on a machine with a load of 50 to 200. They are good to a quarter.
 
@@ -48,7 +49,7 @@ A row's end is now counted from its page's start, so a patch touches only its ow
 
 **The price is 1.2 GB more files a rank**, which hurts where two ranks share a machine after a fault.
 
-At their best times alone, the passes that are left need 36 ns for a near edge, 76 for a far one, and 8.5 an entry to write, survey and flood. With rosters and tiles that is about 250 CPU seconds at full size, and the benchmark takes 430 to 470.
+At their best times alone, the passes that are left need 36 ns for a near edge, 76 for a far one, and 8.5 an entry to write, survey and flood. With rosters and tiles that is about 250 CPU seconds at full size, and the benchmark takes 400 to 470.
 The 90 that had been counted before is out of this design's reach: entropy decoding alone takes half of it.
 
 ## What did not help
@@ -58,8 +59,9 @@ The 90 that had been counted before is out of this design's reach: entropy decod
 | Bytes that follow each other, widened as they are read | This compiler has no vector instruction from bytes to ints: 0.9 ns, where four layers in a word take 0.3 |
 | Two symbols a step in the entropy decoder, with one read of the input | No faster. With a busy sibling thread it is bound by instructions, and not by their latency. |
 | Cells as doubles, in one loop | 1.3 ns alone, and 6 in place, where it was not vectorized |
-| Fetching lone rows ahead (dd948d11) | Scattered rows 380 → 300 ns, but close ones 125 → 200 |
-| Flooding from the last row, with no marking of neighbours where the last one is wet (a7681db5) | 3.1 s for 3.0 |
+| Fetching lone rows ahead (65ed35f5) | Scattered rows 380 → 300 ns, but close ones 125 → 200 |
+| Flooding from the last row, with no marking of neighbours where the last one is wet (33f1b9f4) | 3.1 s for 3.0 |
+| Gathering keys in the cache before they go to their piles (e75f8407) | 11 → 7 ns alone. In the benchmark 75 to 77 CPU seconds, for 72 to 107. |
 | Summing degrees in a flat loop | 3.7 ns an entry for 3.4 |
 
 ## On machines
@@ -77,14 +79,22 @@ So it was 12 s after the last byte, for 33. A rank took 50 to 69 CPU seconds aft
 - **Far edges stream between ranks.** They had crossed in 84 exchanges, so nothing crossed before the slowest bank began, and the weights then took 3 to 6 s more. Each rank now sends in the order of its own pages, which is as easy to replay.
 - **Near parts that come early are decoded at once**, and kept in 3.4 bytes an edge for 2.6. That is a seventh of the work after the far weights.
 
-**A slow machine still sets the pace.** The same three were a fifth to two fifths slower in both rounds. Dealing rows by measured speed would save about a fifth of all the hub's stages there, by arithmetic.
+A first round with both had new engines, and a leader whose host withheld 38%. The work after the far weights fell from 389 CPU seconds in the earlier first round to 351, and that before them rose from 219 to 303.
+The median rank's rows ended 19 s after the last byte, and the leader's 34.
+
+**A slow machine still sets the pace.** The same three were a fifth to two fifths slower in both of the first rounds. Dealing rows by measured speed would save about a fifth of all the hub's stages there, by arithmetic.
 I did not build it: labels would then depend on timing, and a spare would have to be given the same measurements.
 
 ## Memory
 
-The heap had peaked at 9.1 GB, since the solver's arrays were made before the merge's small ones had been collected. Those now lie in slabs of 8 MB, and one collection of 50 to 80 ms follows the merge. The peak was 4.8 to 5.4 GB.
+The heap had peaked at 9.1 GB, since the solver's arrays were made before the merge's small ones had been collected. Those now lie in slabs of 8 MB, and one collection of 50 to 80 ms follows the merge. The peak was 4.8 to 5.6 GB. The heap also shrinks then, if the machine could not otherwise cache the rows.
 
-Files stayed mapped between rounds if the order to forget a round came while a rank was still leaving: no collection followed. I found that by reading, and did not reproduce it.
+Files stayed mapped between rounds if the order to forget a round came while a rank was still leaving: no collection followed. I found that by reading, and did not reproduce it. With the fix, no file was mapped after a full-size round's groups.
+
+## Ten ranks
+
+**They miss 0.65 of five's time, or at best just reach it.** At 40 million accounts a rank of ten took 0.65 of the CPU of one of five, without the compiler's, and sent 0.68 of its bytes.
+At full size the bytes are 0.68 too. A rank's halo is most of the accounts that it pays, and it needs all ghosts of each bank that it has rows of. Nothing ran on ten machines.
 
 ## Most pairs crossing, and merchants
 
@@ -98,4 +108,4 @@ Files stayed mapped between rounds if the order to forget a round came while a r
 
 No rank's own edges have a giant there, so the flood died out, and four passes over all rows followed. It now grows breadth first across ranks until it has 3% of the vertices. Marks also reach the halo as bits, and not as lists.
 
-**The solver took 220 CPU seconds there**, as no tile passes. A merchant's row is made by one thread, at about 60 ns and 40 bytes of heap a customer by arithmetic. Ranks are cut before any edge is known, so its rank has that much more to do.
+**The solver then took 220 CPU seconds there**, as no tile passes. A merchant's row is made by one thread, at about 60 ns and 40 bytes of heap a customer by arithmetic. Ranks are cut before any edge is known, so its rank has that much more to do.
