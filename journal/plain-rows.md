@@ -9,19 +9,21 @@ The aim was 5 s, also with banks 15 s apart and with one machine a third slower.
 
 | Commit | Cores | Banks apart, s | From the last byte to the components, s | CPU s before the far weights | … and after |
 |---|--:|--:|--:|--:|--:|
-| Before (f199a229), the machine's first run | 16 | 15 | 30.8 | 283 | 496 |
-| Plain rows (2f5d8536) | 16 | 15 | **4.6** | 174 | 292 |
+| Before (f199a229) | 16 | 15 | 11.7 | 180 | 399 |
+| Plain rows (2f5d8536) | 16 | 15 | 4.6 | 174 | 292 |
 | | 16 | 0 | 3.6 | 159 | 274 |
-| With streams and early decoding (a122d068) | 11 | 15 | **5.9** | 166 | 230 |
-| … the machine's first run | 16 | 15 | 21.8 | 233 | 431 |
+| With streams and early decoding (a122d068) | 16 | 15 | **3.0** | 163 | 261 |
+| | 11 | 15 | 5.9 | 166 | 230 |
+| Before, as a fresh machine's first run | 16 | 15 | 30.8 | 283 | 496 |
+| After, likewise | 16 | 15 | 21.8 | 233 | 431 |
 
-A fresh machine's first run cost up to two thirds more, probably since its host had yet to supply the memory. So the first row overstates the gain. By the profiles below it is about 40% of the CPU.
+**I first reported 30.8 s against 4.6, which was wrong.** A fresh machine's first run costs a third to a half more, probably since its host has yet to supply the memory. The CPU fell by 27%, and not by 40.
 
 Other figures are from profiles at 60 million accounts with full-size blocks, on a machine with a load of 50 to 200. They are good to a quarter.
 
 ## What may wait
 
-The far weights are all in about 15 s before the slowest bank's last byte, since its near parts take that long. So whatever waits for them is hidden, as far as it takes under 15 s. It took 35.
+The far weights are all in about 15 s before the slowest bank's last byte, since its near parts take that long. So whatever waits for them is hidden, as far as it takes under 15 s. On machines it took 35 to 40.
 
 | Option | Verdict |
 |---|---|
@@ -89,12 +91,12 @@ I did not build it: labels would then depend on timing, and a spare would have t
 
 The heap had peaked at 9.1 GB, since the solver's arrays were made before the merge's small ones had been collected. Those now lie in slabs of 8 MB, and one collection of 50 to 80 ms follows the merge. The peak was 4.8 to 5.6 GB. The heap also shrinks then, if the machine could not otherwise cache the rows.
 
-Files stayed mapped between rounds if the order to forget a round came while a rank was still leaving: no collection followed. I found that by reading, and did not reproduce it. With the fix, no file was mapped after a full-size round's groups.
+Files stayed mapped between rounds if the order to forget a round came while a rank was still leaving: no collection followed. I found that by reading, and did not reproduce it. The groups' work now ends in a collection too, and no file was mapped after that at full size.
 
 ## Ten ranks
 
-**They miss 0.65 of five's time, or at best just reach it.** At 40 million accounts a rank of ten took 0.65 of the CPU of one of five, without the compiler's, and sent 0.68 of its bytes.
-At full size the bytes are 0.68 too. A rank's halo is most of the accounts that it pays, and it needs all ghosts of each bank that it has rows of. Nothing ran on ten machines.
+In the benchmark at full size, a rank of ten took 0.56 of the CPU of one of five over the whole round, and sent 0.68 of its bytes. At 20 ns a byte at each end, that is 0.59 of the time. At 40 million accounts the merge alone came to 0.66.
+A rank's halo is most of the accounts that it pays, and it needs all ghosts of each bank that it has rows of. Nothing ran on ten machines.
 
 ## Most pairs crossing, and merchants
 
