@@ -140,6 +140,21 @@ class DividedRoundTest {
     assertEquals(begun, ranges.stream().map(node -> count(node, "stage=names")).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sample", "refine"})
+  void aSpeakerThatDiesAloneIsRunAgainInTheSameAttempt(String stage) {
+    String leader = scene.leaderOf(BANK).node();
+    long before = count(leader, "again, since");
+    long round = startAndHoldAt(stage);
+    ProcessHandle node = scene.cluster().process(leader).orElseThrow();
+    node.children().forEach(ProcessHandle::destroyForcibly);
+    assertTrue(
+        Tasks.await(PATIENCE, () -> count(leader, "again, since") > before),
+        () -> scene.log(leader));
+
+    assertEquals(1, finish(round, leader).attempts());
+  }
+
   private static void awaitPrepared() {
     SiteClient bank = scene.client().site(BANK);
     Predicate<String> isReady =

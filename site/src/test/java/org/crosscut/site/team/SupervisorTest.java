@@ -163,6 +163,10 @@ class SupervisorTest implements Supervisor.Site {
     Legacy.Piece behind = new Legacy.Piece("t", 2, new Seat(2, 0, "c"), 4);
     Legacy.Piece second = new Legacy.Piece("t", 2, new Seat(1, 1, "b"), 9);
     Legacy.Piece stranger = new Legacy.Piece("u", 2, new Seat(1, 1, "d"), 9);
+    assertEquals(
+        Optional.empty(),
+        Legacy.of(List.of(first, behind, stranger), false).filter(Legacy::hasAllSeats));
+    assertEquals(Optional.empty(), Legacy.of(List.of(first, behind), true));
 
     Legacy legacy = Legacy.of(List.of(second, first, behind, stranger), false).orElseThrow();
     Supervisor heir = new Supervisor(legacy, 2, this, new Distrust(), 0);

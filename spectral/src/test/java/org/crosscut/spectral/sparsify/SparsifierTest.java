@@ -63,9 +63,10 @@ class SparsifierTest {
     assertTrue(dense.boundedEdges() > sparse.boundedEdges());
   }
 
-  @Test
-  void aSampleFollowsItsSeedAndNotItsTeam() {
-    Banks banks = HardCase.COMMUNITIES.build(3).inDistricts(5);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void aSampleFollowsItsSeedAndNotItsTeam(int districts) {
+    Banks banks = HardCase.COMMUNITIES.build(3).inDistricts(districts);
     Graph first = banks.sparsify(0.5, 1, 2).graph();
     for (int ranks : new int[] {1, 2, 7}) {
       assertArrayEquals(first.weight(), banks.sparsify(0.5, 1, ranks).graph().weight());
