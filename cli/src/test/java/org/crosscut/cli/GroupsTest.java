@@ -25,7 +25,9 @@ import org.crosscut.client.http.RoundRequest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
+import org.crosscut.protocol.Json;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Groups on real processes, at divided banks. */
 class GroupsTest {
@@ -81,6 +83,11 @@ class GroupsTest {
                   .asInt(0));
     }
     Commands.awaitSuccess("export", cluster.folder().path(), "--out", out);
+    JsonNode exported = Json.MAPPER.readTree(out.resolve("clustering.json")).path("groups");
+    JsonNode sent = cluster.client().hub().send(manifest).json().path("groups");
+    for (String field : List.of("state", "count", "listed", "bytes")) {
+      assertEquals(sent.path(field), exported.path(field), field);
+    }
     Map<String, Set<Integer>> found = new HashMap<>();
     Files.readAllLines(out.resolve("group_members.csv")).stream()
         .skip(1)

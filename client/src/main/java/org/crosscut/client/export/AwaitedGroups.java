@@ -8,6 +8,8 @@ import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.control.Grouped;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Waits for a clustering's groups, which come after it is published. */
 final class AwaitedGroups {
@@ -20,12 +22,28 @@ final class AwaitedGroups {
 
   private AwaitedGroups() {}
 
-  /** Whether all these sites have them. If one should have, the reporter is told why not. */
-  static boolean areReady(List<SiteClient> sites, long id, Reporter reporter) {
-    return sites.stream().allMatch(site -> await(site, id, reporter));
+  /**
+   * The manifest's {@code groups} for these banks together, which is missing below level 4. If one
+   * has none, it is that bank's, and the reporter is told why.
+   */
+  static JsonNode at(List<SiteClient> banks, long id, Reporter reporter) {
+    JsonNode groups = MissingNode.getInstance();
+    long bytes = 0;
+    double seconds = 0;
+    for (SiteClient bank : banks) {
+      groups = await(bank, id, reporter);
+      if (!areReady(groups)) return groups;
+      bytes += groups.path("bytes").asLong(0);
+      seconds = Math.max(seconds, groups.path("seconds").asDouble(0));
+    }
+    return ((ObjectNode) groups).put("bytes", bytes).put("seconds", seconds);
   }
 
-  private static boolean await(SiteClient site, long id, Reporter reporter) {
+  static boolean areReady(JsonNode groups) {
+    return groups.path("state").asString("").equals("ready");
+  }
+
+  private static JsonNode await(SiteClient site, long id, Reporter reporter) {
     long began = System.nanoTime();
     long hubSeen = began;
     JsonNode groups = stateAt(site, id);
@@ -33,21 +51,24 @@ final class AwaitedGroups {
       long now = System.nanoTime();
       if (reachesHub(site)) hubSeen = now;
       if (now - hubSeen > HUB_PATIENCE.toNanos()) {
-        return leaveOut(site, "it cannot reach the hub. Export again once it can", reporter);
+        leaveOut(site, "it cannot reach the hub. Export again once it can", reporter);
+        break;
       }
-      if (now - began > PATIENCE.toNanos()) return leaveOut(site, Grouped.TOO_LATE, reporter);
+      if (now - began > PATIENCE.toNanos()) {
+        leaveOut(site, Grouped.TOO_LATE, reporter);
+        break;
+      }
       reporter.progress("Waiting for the groups at " + site.site());
       Tasks.sleep(POLL);
     }
-    if (groups.has("reason")) return leaveOut(site, groups.path("reason").asString(), reporter);
-    return !groups.isMissingNode();
+    if (groups.has("reason")) leaveOut(site, groups.path("reason").asString(), reporter);
+    return groups;
   }
 
-  private static boolean leaveOut(SiteClient site, String why, Reporter reporter) {
+  private static void leaveOut(SiteClient site, String why, Reporter reporter) {
     reporter.note(
         "groups.csv and group_members.csv are left out, since %s has no groups: %s."
             .formatted(site.site(), why));
-    return false;
   }
 
   private static JsonNode stateAt(SiteClient site, long id) {

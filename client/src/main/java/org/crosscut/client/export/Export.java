@@ -185,7 +185,9 @@ public final class Export {
     if (pinning.isEmpty()) absent.addAll(CASE_TABLES);
     // Banks get the list last, and a hub that has since taken over has none.
     List<SiteClient> sites = banks.stream().map(cluster::site).toList();
-    if (AwaitedGroups.areReady(sites, id, reporter)) {
+    JsonNode groups = AwaitedGroups.at(sites, id, reporter);
+    if (!groups.isMissingNode()) manifest.set(GROUPS, groups);
+    if (AwaitedGroups.areReady(groups)) {
       PagedTable.writeGroups(sites.getFirst(), id, csv(GROUPS));
     } else {
       absent.addAll(List.of(GROUPS, GROUP_MEMBERS));

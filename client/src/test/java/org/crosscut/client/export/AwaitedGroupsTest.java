@@ -71,7 +71,7 @@ class AwaitedGroupsTest implements Reporter {
     var nodes = List.of(new ClusterFile.Node("a-1", url, null, ""));
     var site = new ClusterFile.Site("ca.pem", "token", Map.of(), nodes, List.of());
     try (SiteClient client = new SiteClient(folder, "a", site)) {
-      return AwaitedGroups.areReady(List.of(client), 1, this);
+      return AwaitedGroups.areReady(AwaitedGroups.at(List.of(client), 1, this));
     } finally {
       server.stop(0);
     }
