@@ -224,7 +224,9 @@ final class Foreman {
           summaries.stream().mapToLong(Piecework.Summary::pageBytes).sum()
               + (head.bankStarts().length - 1L) * file.length;
       List<String> stored = List.of(voter.files().put(file));
-      settle(pending.ready(stored, preface.groups(), preface.list().size(), bytes, Instant.now()));
+      Grouped made =
+          pending.ready(stored, preface.groups(), preface.list().size(), bytes, Instant.now());
+      settle(made.within(voter.state().latest().orElseThrow().manifest().bytes()));
     }
 
     void fail(String reason) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public record Grouped(
 
   public static final String TOO_LATE = "they were not ready within 30 minutes";
 
+  /** For the banks' wants, and TLS. */
+  private static final int BYTES_A_BYTE_OF_FRAMING = 32;
+
   public enum State {
     @JsonProperty("pending")
     PENDING,
@@ -53,6 +57,17 @@ public record Grouped(
     double seconds = Duration.between(since, now).toMillis() / 1000.0;
     return new Grouped(
         State.READY, since, sample, stored, new Figures(count, listed, bytes, seconds), null);
+  }
+
+  /** At the hub, before any are sent: they get what their round has left of the traffic bound. */
+  public Grouped within(Manifest.Bytes round) {
+    long needed = figures == null ? 0 : figures.bytes + figures.bytes / BYTES_A_BYTE_OF_FRAMING;
+    long left = round.bound() - round.total();
+    return needed < left
+        ? this
+        : failed(
+            "they need %d bytes, and the round left %d of the traffic bound"
+                .formatted(needed, left));
   }
 
   public Grouped failed(String why) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,15 @@ class GroupedTest {
     assertEquals(List.of("labels"), overtaken.files().names().toList());
     assertFalse(PENDING.hasLapsed(Instant.EPOCH.plus(Duration.ofMinutes(27))));
     assertTrue(PENDING.hasLapsed(Instant.EPOCH.plus(Duration.ofMinutes(29))));
+  }
+
+  @Test
+  void groupsThatWouldPassTheirRoundsTrafficBoundFail() {
+    Grouped made = PENDING.ready(List.of("list"), 1, 1, 10_000, Instant.EPOCH);
+    assertEquals(made, made.within(new Manifest.Bytes(89_000, null, 100_000, Map.of(), null)));
+    Grouped over = made.within(new Manifest.Bytes(90_000, null, 100_000, Map.of(), null));
+    assertEquals(Grouped.State.FAILED, over.state());
+    assertEquals(List.of(), over.files());
   }
 
   private static Clustering clustering(int round) {
