@@ -9,6 +9,9 @@ final class Portrait {
   /** An account with this share of the money inside on its edges is the centre of a fan. */
   private static final double CENTRAL = 0.7;
 
+  /** A funnel's edge with this share of the money inside is its one source or exit: its trunk. */
+  private static final double TRUNK = 0.35;
+
   final int[] members;
   final int banks;
   final int cluster;
@@ -25,7 +28,7 @@ final class Portrait {
   final double passed;
   final double mutual;
 
-  /** The effective number of edges that carry it. */
+  /** The effective number of edges that carry it, apart from a trunk. */
   final double links;
 
   /** From 0 to 1, how alike their amounts are, weighted by amount. */
@@ -57,6 +60,7 @@ final class Portrait {
     double strays = 0;
     double squares = 0;
     double cubes = 0;
+    double largest = 0;
     double[] sums = new double[Lot.BOTH + 1];
     double through = 0;
     for (int i = 0; i < members.length; i++) {
@@ -69,6 +73,7 @@ final class Portrait {
           byWay[lot.way[e]] += money;
           squares += money * money;
           cubes += money * money * money;
+          largest = Math.max(largest, money);
         } else if (lot.cluster[lot.target[e]] == cluster) {
           nearby += money;
         }
@@ -87,12 +92,20 @@ final class Portrait {
     crossing = 1 - sums[Lot.UNKNOWN] / inside;
     passed = through / inside;
     mutual = sums[Lot.BOTH] / inside;
-    links = squares == 0 ? 0 : inside * inside / squares / 2;
+    shape = shapeOf(books, inside, links(inside, squares));
+    double trunk = shape == Shape.FUNNEL && 2 * largest > TRUNK * inside ? largest : 0;
+    inside -= 2 * trunk;
+    squares -= 2 * trunk * trunk;
+    cubes -= 2 * trunk * trunk * trunk;
+    links = links(inside, squares);
     evenness = cubes == 0 ? 0 : squares * squares / inside / cubes;
-    shape = shapeOf(books, inside);
   }
 
-  private Shape shapeOf(Books[] books, double inside) {
+  private static double links(double inside, double squares) {
+    return squares == 0 ? 0 : inside * inside / squares / 2;
+  }
+
+  private Shape shapeOf(Books[] books, double inside, double links) {
     Books top = books[0];
     boolean hasEnd = false;
     for (Books each : books) {

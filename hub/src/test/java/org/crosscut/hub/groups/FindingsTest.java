@@ -57,6 +57,9 @@ class FindingsTest {
             i -> i < 3 ? new int[0] : IntStream.range(0, 3).map(j -> i / 3 * 3 - 3 + j).toArray(),
             480));
 
+    planted.put(Shape.FUNNEL, plant(6000, 12, i -> new int[i == 1 ? 0 : 1], 900));
+    pay(6000, 6009, 9000);
+
     Lot lot = lot();
     Map<Shape, Set<Integer>> first = new EnumMap<>(Shape.class);
     List<Findings.Found> found = Findings.in(lot, 400);
