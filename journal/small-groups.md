@@ -44,9 +44,25 @@ where the sample is thinnest. Leiden is igraph's, on the pooled graph: the best 
 | Reach 16,384 and the power | 76.2 | 83.3 | 86.7 | 45.7 |
 | Reach 262,144, discount and power | 87.4 | 91.9 | 88.6 | 62.7 |
 | … in one pass, not two | 86.0 | 89.4 | 70.8 | 57.2 |
-| **As built**, with fewer sweeps and the cores below | 87.5 | 91.8 | 87.7 | 60.2 |
+| … with fewer sweeps and the cores below | 87.5 | 91.8 | 87.7 | 60.2 |
 
-Those four set the constants. On three of the same kinds with 85% crossing it recovers 90, 95 and 100%, against Leiden's 84, 84 and 95.
+Those four set the first constants. On three of the same kinds with 85% crossing it recovers 90, 95 and 100%, against Leiden's 84, 84 and 95.
+
+**Leiden on the logarithm of amounts is a stronger rival**, wherever amounts vary as much inside groups as outside. On a second generator's graphs, with 7 pairs an account, it was up to 45 points ahead.
+So a share s now counts as log(1 + s / 0.03), which merges more, and the reach is shorter. Leiden is the best of four resolutions of modularity, each on amounts and on logarithms. Only the first column was sampled; the rest gave the method every pair.
+
+| Power of shares, reach, discount | 19% crossing | Sizes 10 to 300 | 62% leaving | Few large payments inside | The same, sizes near 5 | `bench groups` |
+|---|--:|--:|--:|--:|--:|--:|
+| Best pooled Leiden | 87.0 | 91.8 | 76.8 | 77.3 | 66.3 | |
+| 0.75, 262,144, 0.8 | 79.1 | 68.8 | 31.7 | 75.6 | 67.1 | 89.9 |
+| 0.5, 262,144, 0.8 | 87.7 | 63.8 | 55.8 | 77.9 | 65.5 | 91.6 |
+| 0.5, 32,768, 0.7 | 86.9 | 89.7 | 58.3 | 76.3 | 68.1 | 93.0 |
+| 0.4, 32,768, 0.4 | 89.8 | 87.8 | 64.9 | 79.3 | 56.5 | 86.6 |
+| 0.375, 32,768, 0.7 | 90.5 | 90.3 | 70.8 | 76.3 | 64.7 | 92.7 |
+| **The logarithm, 32,768, 0.7, as built** | 89.7 | 91.1 | 62.3 | 77.1 | 67.2 | 92.9 |
+
+The power 0.375 merged 11 of 1,000 plain families through payments a twentieth of their own, which the logarithm does not. So where 62% leaves, Leiden stays 14 points ahead.
+On two graphs with 15 pairs an account, recovery went from 91.3 to 93.2 (sampled, 46% leaving) and from 64.8 to 85.5 (every pair, 66% leaving).
 
 A lot with no planted groups, which converges slowest, cost 9 µs an account on crowded cores, and about 7 with fewer sweeps and contractions. Touching a batch's ties ahead of time gained nothing.
 
@@ -74,6 +90,13 @@ Most of the rest are households. Diamonds, trees, figures of eight and meshes we
 Where households keep 60 to 95% of their money, payrolls 60 to 90% and supply chains 50 to 80%, only 67 schemes are listed, and 45 in the first hundred. Fans out do worst, as they are payrolls in all that the hub sees.
 There the last factor gains 6 on the list, and the one before it keeps 12 payrolls out of the first hundred. I expected much of discounting whatever shape is common tonight (f6444e18). It moved no figure by more than 2, and is gone.
 
+A funnel with one source or one exit has half of its money on that edge, and so looked narrow and uneven. Leaving that edge out of both factors raised the second generator's listed funnels from 15 to 38 of 40,
+and its schemes in the first hundred from 82 to 98. Cores that keep smaller members gained nothing.
+
+## Traffic
+
+Groups take what their own round has left of the bound, or fail before a byte leaves. Adding them to the next round's `bytes.total`, like traces, could have had that round refused, and would have put it some 10% above the links' count.
+
 ## Groups across lots
 
 Accounts with 30% of their money outside their cluster are also grouped together first, as *the commons*, and what keeps half of its money there stands. At first it took 50%, which missed
@@ -81,7 +104,7 @@ every account of a chain that has one neighbour in its own cluster. A chain with
 
 ## On new seeds
 
-`crosscut bench groups`, on real processes, while that discount was still in:
+`crosscut bench groups`, on real processes, while that discount was still in, and with the first constants:
 
 | | Lawful groups recovered | Best pooled Leiden | Schemes listed | Of the first hundred |
 |---|--:|--:|--:|--:|

@@ -5,19 +5,22 @@ import org.crosscut.base.Halt;
 
 /** A graph whose nodes are sets of accounts, and the moves that raise its grain. */
 final class Tier {
-  private static final double REACH = 1 << 18;
+  private static final double REACH = 1 << 15;
   private static final int MOST_SWEEPS = 6;
 
   /** A sweep that moves this share of the nodes is the last. */
   private static final double FEW_MOVES = 0.02;
 
   /** The standard errors by which the tie of two sets is discounted. One edge has a whole one. */
-  private static final float DOUBT = 0.8f;
+  private static final float DOUBT = 0.7f;
+
+  /** Smaller shares count by their size, and larger ones by its logarithm. */
+  private static final double KNEE = 0.03;
 
   /** Less is rounding. */
   private static final float LEAST_GAIN = 1e-4f;
 
-  /** Of one account's money. With less, a lone account or pair is left without a group. */
+  /** With a weaker tie, a lone account or pair is left without a group. */
   private static final float LEAST_TIE = 0.05f;
 
   private final int[] start;
@@ -64,7 +67,7 @@ final class Tier {
     for (int s = 1; s <= most; s++)
       bits[s] = (float) (StrictMath.log(REACH / s) / StrictMath.log(2));
     for (int e = 0; e < start[size.length]; e++)
-      share[e] = (float) Math.sqrt(share[e] * Math.sqrt(share[e]));
+      share[e] = (float) (0.1 * StrictMath.log1p(share[e] / KNEE));
     return new Tier(start, target, share, share, size, new float[size.length], bits);
   }
 
