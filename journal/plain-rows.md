@@ -82,7 +82,7 @@ So it was 12 s after the last byte, for 33. A rank took 50 to 69 CPU seconds aft
 - **Near parts that come early are decoded at once**, and kept in 3.4 bytes an edge for 2.6. That is a seventh of the work after the far weights.
 
 A first round with both had new engines, and a leader whose host withheld 38%. The work after the far weights fell from 389 CPU seconds in the earlier first round to 351, and that before them rose from 219 to 303.
-The median rank's rows ended 19 s after the last byte, and the leader's 34.
+The median rank's rows ended 19 s after the last byte, and the leader's 34. In the warm round after it, three voters lost 17 to 33%: that work took 278 CPU seconds for 295, and the components ended 23 s after the last page.
 
 **A slow machine still sets the pace.** The same three were a fifth to two fifths slower in both of the first rounds. Dealing rows by measured speed would save about a fifth of all the hub's stages there, by arithmetic.
 I did not build it: labels would then depend on timing, and a spare would have to be given the same measurements.
@@ -110,4 +110,5 @@ A rank's halo is most of the accounts that it pays, and it needs all ghosts of e
 
 No rank's own edges have a giant there, so the flood died out, and four passes over all rows followed. It now grows breadth first across ranks until it has 3% of the vertices. Marks also reach the halo as bits, and not as lists.
 
-**The solver then took 220 CPU seconds there**, as no tile passes. A merchant's row is made by one thread, at about 60 ns and 40 bytes of heap a customer by arithmetic. Ranks are cut before any edge is known, so its rank has that much more to do.
+**The solver then took 220 CPU seconds there**, as no tile passes. A merchant's row is made by one thread, at about 60 ns and 40 bytes of heap a customer by arithmetic. **The month at 80 million accounts ran out of a 12 GB heap on its five merchants' rank.** Each thread had kept such scratch space, and now frees it at once. Whether that is enough was not tried: tiles and the solver read those rows whole too.
+Ranks are cut before any edge is known, so its rank has that much more to do.

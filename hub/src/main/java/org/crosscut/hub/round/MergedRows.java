@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.Column;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.GraphWriter;
@@ -63,9 +64,15 @@ final class MergedRows {
       }
       makeRows(page);
       twins.join(far.keys(page), far.size(page), first + from, start, slot, code);
-      graph.write(from, to, start, slot, code, edges.coder);
       far.free(page);
       near.free(page);
+      if (slot.length <= Piles.MOST_KEPT) {
+        graph.write(from, to, start, slot, code, edges.coder);
+      } else {
+        graph.write(from, to, start, slot, code, new Column.Coder());
+        slot = new int[0];
+        code = new int[0];
+      }
     }
   }
 
@@ -110,6 +117,7 @@ final class MergedRows {
     place(far.keys(page), far.size(page), next, byRow);
     place(near.keys(page), near.size(page), next, byRow);
     split(byRow, size, slot, code);
+    if (size > Piles.MOST_KEPT) byRow = new long[0];
   }
 
   private static void count(long[] keys, int size, int[] counts) {

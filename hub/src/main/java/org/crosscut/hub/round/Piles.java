@@ -19,6 +19,9 @@ import org.crosscut.graph.Graph;
 final class Piles {
   static final int ROW_SHIFT = EntryCode.BITS + Integer.SIZE - 1;
 
+  /** Scratch space for more entries, as a merchant's page needs, is not kept for the next. */
+  static final int MOST_KEPT = 1 << 20;
+
   private static final int PAGE_BITS = Integer.numberOfTrailingZeros(Graph.PAGE_ROWS);
   private static final int IN_PAGE = Graph.PAGE_ROWS - 1;
 
@@ -107,7 +110,7 @@ final class Piles {
 
   /** Once nothing more comes for a page, and its keys have been read. */
   void free(int page) {
-    if (keys[page].length > 0) spare.push(keys[page]);
+    if (keys[page].length > 0 && keys[page].length <= MOST_KEPT) spare.push(keys[page]);
     keys[page] = LongArrays.EMPTY_ARRAY;
   }
 }

@@ -20,18 +20,21 @@ final class Twins {
   private final long[] filter = new long[MOST_WORDS];
   private final long[] suspects = new long[Graph.PAGE_ROWS / Long.SIZE];
   private final int[] lost = new int[Graph.PAGE_ROWS + 1];
-  private long[] sorted = new long[0];
 
-  /** The page has so many far keys of {@link Piles}. Its rows are changed in place. */
+  /**
+   * The page has so many far keys of {@link Piles}, which are used up. Its rows change in place.
+   */
   void join(long[] keys, int size, int firstVertex, int[] start, int[] slot, int[] code) {
     suspect(keys, size);
+    long[] sorted = keys;
     // The entries from this one on must still move down by as many as have been lost.
     int unmoved = 0;
     int gone = 0;
     for (int word = 0; word < suspects.length; word++) {
       for (long bits = suspects[word]; bits != 0; bits &= bits - 1) {
         int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        int end = joinRow(start[row], start[row + 1], firstVertex + row, slot, code);
+        sorted = LongArrays.ensureCapacity(sorted, start[row + 1] - start[row], 0);
+        int end = joinRow(start[row], start[row + 1], firstVertex + row, slot, code, sorted);
         if (end == start[row + 1]) continue;
         moveDown(unmoved, end, gone, slot, code);
         unmoved = start[row + 1];
@@ -66,8 +69,7 @@ final class Twins {
   }
 
   /** Returns the row's new end. */
-  private int joinRow(int from, int to, int vertex, int[] slot, int[] code) {
-    sorted = LongArrays.grow(sorted, to - from, 0);
+  private static int joinRow(int from, int to, int vertex, int[] slot, int[] code, long[] sorted) {
     for (int e = from; e < to; e++) sorted[e - from] = (long) slot[e] << EntryCode.BITS | code[e];
     Arrays.sort(sorted, 0, to - from);
     int end = from;
