@@ -30,6 +30,10 @@ final class Neighbourhoods {
   private static final int STEPS_BEFORE_MERGING = 5;
 
   private static final int SWEEPS_THROUGH_GHOSTS = 2;
+
+  /** Those sweeps are for the sake of districts, and a bank with fewer pairs is far from them. */
+  private static final int LEAST_PAIRS_THROUGH_GHOSTS = 100_000;
+
   private static final int HUB_IN_MEAN_DEGREES = 16;
 
   /** A first label has its account's class of {@link Degrees}, up to this, above random bits. */
@@ -74,7 +78,7 @@ final class Neighbourhoods {
       if (step >= STEPS_BEFORE_MERGING) lastSweep.add(moves);
     }
     lastSweep.forEach(moves -> move(moves, id -> degree[id] > hubs));
-    if (areMostPairsWithGhosts()) {
+    if (payments.pairs() >= LEAST_PAIRS_THROUGH_GHOSTS && areMostPairsWithGhosts()) {
       voteThroughGhosts(hubs);
     } else {
       join(rows -> rows.ofAccounts(label));
