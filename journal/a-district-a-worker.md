@@ -92,3 +92,9 @@ With memory for a quarter of its pairs, a round was to read ten times their size
 
 The number is fixed unless a repair is needed, and tiles are read in order. Seven of those passes want only a few rows, but a tile is sorted by far ends and cannot give them. Fusing all that can be fused would leave about 17.
 With eight ranges each has an eighth of the pairs, which is the practical cure.
+
+## Small banks keep their blocks
+
+Voting through ghosts (d0a57825) first applied at any size, and so gave small graphs other samples. One seeded case of `RivalDraftsTest` then broke Quality, at 2.03 times the regularized run.
+On 400 seeds of that shape, six sparse towns with k twice too high, Quality broke 10 times before that commit and 12 times with it. So the blocks were not the cause: **that shape breaks once in 40 either way, and still does.**
+Banks under 100,000 pairs now skip those sweeps, and have their earlier samples.
