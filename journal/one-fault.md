@@ -74,6 +74,7 @@ One round each on 32 machines, at 39b0f6ee. A clean one took 148 s, but hosts wi
 | A hub follower is killed in the solve | 100 s | The replay took 70 s, of which it idled 30 for lost pages, with 64 asked ahead. Its node then read 60 GB of rows back from disk. | 256 are asked ahead. The heap shrinks after the merge if the rows would not fit beside it. |
 | The hub's leader is killed as the uploads begin | 100 s | Three elections. One machine still had the large heap of the round before, and read its rows from disk. The other three held a quarter each, and read under 1 GB. | The same, and [the call that rang](#three-stalls-that-were-no-slowness) |
 | A hub follower is at a quarter of its speed from 10 s | 100 s | It was found only at 84 s, probably since an idle rank wants nothing. The new team took 53 s to fetch all pages again, and rows were read from disk as above. | Only the heap. A probe of idle machines would find it while a new deal is free. |
+| The hub's leader is killed in the solve, at a122d068, which has those changes | 115 s | The election took 6 s and the replay 65. Two ranks on one machine still read their rows from disk, so the rest took 70 s and not 20. | Nothing |
 | A range is killed at 35 s, and at another bank one is at a quarter of its speed from 10 s | About 60 s to the last sample | Found at once, and in 11 s. The survivor then had 394 CPU s to do on four cores before its sample passed. | Nothing |
 | A bank's leader is paused | Hidden by those | Acknowledgments resumed in 1.3 s | |
 | A bank's leader has a disk of 10 MiB/s and 100 operations a second | Hidden, but its ranges began 18 s late | It was found crawling after about 30 s, but led until 145 s. **Acknowledgments paused for 5.8 s.** | It gives way when found. Until then acknowledgments are still slow. |

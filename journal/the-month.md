@@ -33,6 +33,43 @@ The smallest run's clocks did not move, so nothing expired there. At 1.5 million
 - **Loading** costs 4.6 to 5.6 CPU µs a row at the largest bank, about 6 at the merchants', and 1.2 in the feeder. In a cold run, request threads took 2.0, the one applying thread 1.0, and saving and merging ids 0.6.
   By projection a quarter of the month, 1.56 billion rows with mirrors, takes at least 38 minutes on four cores.
 
+## On machines: 10, 30 and 80 million accounts
+
+**The question** was what gives way first, and whether `plan` is right. Each size had twelve machines of four cores, 16 GiB and 25.6 GB of free disk: one voter a bank, which also ran its feeder, and a hub of one voter and two workers.
+Links were shaped as at full size, and k was 2,000. Banks kept the ids of four days. By `plan` a quarter of the month did not fit those disks, so a fifth was run, with temporary files on a second disk.
+
+**The heap of the hub rank that holds the merchants gives way first.** At 80 million two rounds were refused, after about 200 s each, while the other ranks needed 4.4 GB. The refusal asked for twelve more workers, which cannot divide a row.
+Histograms and stacks showed 7 GB of arrays made in `rows`, and the flood and the tiles each decoding a merchant's whole row. Freeing the writers' scratch (4fb7f68e) let the third round through, **with the heap still full**.
+
+| Accounts | 10 million | 30 million | 80 million |
+|---|--:|--:|--:|
+| Commit | c4cff16e, at level 3 | a122d068 | a122d068; the hub at 4fb7f68e |
+| Loading the largest bank, minutes | 5 | 8 | 43 |
+| Days 30, 31 and 32, seconds | 67, 51, 55 | 120, 95, 90 | 443, with four workers; the later days were not run |
+| Their CPU seconds | 1,100, 760, 740 | 2,100, 1,700, 1,600 | 5,900 |
+| Bytes an account | 42.3, 43.3, 43.3 | 41.8, 42.6, 42.7 | 43.7 |
+| Repairs | 0 | 0 | 0 |
+| Adjusted Rand index; all 200 rings were found | 0.996 | 0.996 | 0.996 |
+| The largest bank's data in GiB: planned; measured | 1.8; 2.1 | 5.3; 7.2, with its tiles | 14; 14.5, and 2 to 4 of tiles |
+| Its temporary files on disk, likewise | 0.7; 0.4 | 2.0; 0.8 | 5.4; 3.1 |
+| Its heap at a stage's end, likewise | 0.7; 3.8 | 2.0; 2.6 | 5.0; 5.5 |
+| A hub rank's heap in GiB: planned; the leader's; the merchants' | 1.0; 1.4; 3.6 | 3.3; 2.0; 8.3 | 8.7; 4.3; **11.9** |
+
+`plan` was for a hub of one machine, and these had three. The heaps include garbage.
+At 80 million the cuts were exact. `score` refuses a cut from which days have expired, so after day 32 I checked only that each cut held 30/32 of what was fed, to 0.01%, and scored the labels without that check.
+
+What else gave way, in order:
+
+1. **The merchants' bank is the last to pass its sample.** Its `measure` costs six to eight times the usual CPU. At 80 million it ended at 159 s, and the largest bank's at 144.
+2. **The largest bank's disk.** It fell to 2.3 GB free during the load. With 6.7 GB free, its voter finished preparing one half four times in a row without ever counting it as ready, and two workers' copies failed. Too little disk is my guess at the cause.
+3. **Four workers made that bank slower.** Two of them had no district, and read the whole ledger through the one voter for 180 s, where the voter alone takes 38.
+   After that their resistances took 21 s and not 35, and `measure` 14 and not 23. Their heaps were no smaller, at up to 5.2 GiB. Eight workers were not run, and neither were prepared ones.
+4. **Traffic** is 43 bytes an account, against an aim of 28.
+5. At 30 million the hub's `regions` took 15 s, and at 80 million 38. The full size needs 6.
+
+**Groups failed in both larger runs**, so the month has no figure for them. The hub deletes a file whose time is far from its own clock, and the fault agent had moved that clock by 30 days, but not the files' times.
+The smallest run stayed at level 3 because eight workers were listed and never started. That holds a new site, and with it the hub, at the old level.
+
 ## Planning
 
 `plan` turns a workload into a ledger's counts, and gives those to `BankNeeds`, `HubNeeds` and `Lineup`, which admit rounds. It adds workers until a team exists with one machine down.

@@ -274,3 +274,74 @@ The hub now works under the uploads, banks send their first pairs sooner, slow m
 4. On twelve more machines, what gives way first in [the month](the-month.md), at up to a quarter of its size, and is `plan` right about it?
 
 Only such a cluster has the real sizes, memory and disks at both ends of the links.
+
+## The third run: 148 and 154 s early, and 207, 160 and 197 s at the end
+
+**No round kept 120 s, and none shows a gain over 141.** The best was 3.8 times the limit. Hosts withheld more of the cores as the run went on, from 5% to 12% on average, so **its builds cannot be compared by their times**.
+**The bottleneck is the most starved machine, at every barrier.** One that keeps three fifths of its cores is not slow enough for a takeover, and all others wait for it.
+
+| Round | Commit | What was special | Seconds | CPU s | Bytes an account | Most withheld: at a bank, at the hub | Acknowledgments in ms: typical, 99%, worst |
+|---|---|---|--:|--:|--:|--:|---|
+| 1 | 39b0f6ee | The first, with new engines | 164 | 8,800 | 20.5 | 28%, 9% | 10, 152, 1,425 |
+| 2 | 39b0f6ee | Flight Recorder on five machines | **148** | 7,500 | 20.7 | 26%, 12% | 8, 52, 294 |
+| 3 | 39b0f6ee | A hub follower killed in the solve | 277 | 8,700 | 21.6 | 24%, 23% | 9, 49, 223 |
+| 4 | 39b0f6ee | The hub's leader killed at 55 s | 262 | 8,900 | 22.2 | 27%, 21% | 10, 60, 243 |
+| 5 | 39b0f6ee | Four banks struck, and a fifth's range unprepared | 238 | 9,300 | 20.8 | 22%, 31% | 10, 657, 6,075 |
+| 6 | 39b0f6ee | A hub follower at a quarter of its speed, and a range unprepared | 259 | 9,200 | 20.8 | 17%, 34% | 8, 54, 293 |
+| 7 | a122d068 | New engines | 195 | 9,600 | 20.8 | 34%, 38% | 14, 129, 789 |
+| 8 | a122d068 | | **154** | 7,800 | 20.9 | 24%, 33% | 13, 94, 484 |
+| 9 | a122d068 | The hub's leader killed in the solve | 304 | 9,700 | 23.5 | 37%, 21% | 12, 74, 765 |
+| 10 | a122d068 | 1% loss on the hub's links, under CUBIC | 226 | 9,000 | 20.9 | 32%, 19% | 12, 100, 2,774 |
+| 11 | 4fb7f68e | New engines, and a range unprepared | 202 | 10,100 | 21.0 | 41%, 26% | 14, 171, 2,085 |
+| 12 | 4fb7f68e | | **207** | 9,100 | 21.0 | 41%, 11% | 15, 268, 1,323 |
+| 13 | 4fb7f68e | | **160** | 8,400 | 21.0 | 39%, 13% | 15, 170, 801 |
+| 14 | 4fb7f68e | | **197** | 8,600 | 21.0 | 42%, 10% | 15, 141, 973 |
+
+All were published, with exact cuts. The last was scored: a Rand index of 0.9992, and all 200 rings. Most rounds began while the last one's groups were being made, and halted them.
+Three machines that lost about 40% were replaced at the start of the load. After round 8 so were the hub's leader and one range, which had lost most for several rounds. The new range was as bad, and was replaced again after round 10.
+Until early in round 12, the month ran on 12 to 32 other machines, which may have shared hosts with these. Loading took 8 to 13 minutes a bank. The feed ran throughout, and gave up on a voter after 2 s.
+
+The tables are of round 8, the fastest with the shorter close. Its first pairs left at about 42 s and its last byte came at about 88, by the hub's network counters.
+
+| Phase ends, in seconds from the request | Half | 90% | Last | CPU s in all | Why the last was last |
+|---|--:|--:|--:|--:|---|
+| Ranges fold | 15 | 17 | 17 | 720 | A tenth more CPU |
+| Alignment and seats, beside the resistances | 26 | 30 | 37 | | A range whose host withheld 18% |
+| Resistances | 31 | 33 | 36 | 670 | The same range |
+| Two swaps, draw and fit | 57 | 60 | 69 | 1,080 | The same |
+| Flows, beside all this | 81 | 81 | 83 | 1,030 | All wait for the slowest |
+| Measurement | 76 | 79 | 97 | 860 | The same range, which began late |
+| Table of labels, and the ledger's marks | 94 | 104 | 117 | 700 | The same |
+| **The hub's rows**, from 88 | 106 | 121 | 121 | 260 | **Its leader's host withheld 33%** |
+| It finds components, and solves | 137 | 137 | 137 | 110 | Its ranks keep step |
+| It sends labels and holds | 143 | 144 | 144 | 90 | The same leader |
+| Banks refine | 145 | 146 | 149 | 120 | A range whose host withheld 23% |
+| Exact cuts, rings and publication | 152 | 152 | 154 | 110 | Waiting for that range |
+
+| Cores, the whole round | Computing | The node itself | Sending | Disk | Withheld by the host | Idle | Waiting for |
+|---|--:|--:|--:|--:|--:|--:|---|
+| The 18 ranges | 39% | 7% | 2% | 1% | 6% | 43% | The hub, for 43 s; the slowest bank's support |
+| The 9 speakers | 18% | 10% | 3% | 1% | 10% | 55% | The round's end, once flows are done |
+| The hub's 5 | 23% | 7% | 3% | 0% | 18% | 46% | Uploads, for 45 s; their slowest rank |
+
+Ranges cost 4,430 CPU s, speakers 1,050, the hub's engines 740 and all nodes 1,610. At the ends of stages heaps held at most 6.3 GiB at a bank and 5.9 at the hub, and resident memory peaked at 10.1 and 11.0.
+Free disk fell to 9.7 GB at a range and 13.8 at the hub. With about 11 GB free, most followers no longer prepared their second district.
+
+**What stands in the way, in order.**
+
+1. **Starved machines.** In round 12 half of the ranges had their resistances at 33 s, as in round 8, but the last at 62. So the main upload began at 75 s and not 48. That bank's measurement ended 46 s after the median, and the hub waited for it three more times.
+   Ranges and ranks get equal work, and nothing moves a part of it.
+2. **The hub's rows still begin with the last byte**, and take 15 to 18 s on a sound machine. One process on 16 quiet cores had needed 5 s.
+3. **The ranges' CPU rose**, from 3,560 s to between 4,300 and 5,000, while the hub's fell from 950 to 740. Starved machines also count more CPU time for the same work, so how much is the code's is not known.
+4. The link is still idle for the first 42 s.
+
+From the merge's end to publication now takes 31 s, against 44 in round 2. In the last three it took 56, 46 and 70 s, of which about 29, 22 and 45 were further waits for the slowest bank: for its measurement, its earlier labels and its refinement.
+Those rounds' last table of labels ended at 182, 134 and 165 s, and the median one at 124, 111 and 110.
+
+**Faults.** [The bound of 60 s is not met](one-fault.md#at-full-size): each of the four faults at the hub cost about 100 s or more. Pauses and slow disks at the hub or a range, and all late faults at banks, were not run.
+
+**Loss.** The lossy links still reached 189 Mbit/s or more, and the uploads took about a quarter longer. That round's tail was a starved range, which the hub awaited alone for 49 s.
+Segments had 30 KB here, so this is far milder than 1% of ordinary packets. The links between banks lost nothing.
+
+**Groups.** After round 2 they were ready at the hub in 225 s, and at all banks in 253. There were 90.7 million, of which 400,003 were listed, and they cost 994 MB, or 2.5 bytes an account. The hub's cores were 93% busy, and each voter kept 4.4 GB for them.
+After round 8 the hub's leader was killed at about 80 s, and its disk was lost. They were ready in 289 s, and 318 at the banks. They were not timed at 4fb7f68e, whose method differs.
