@@ -117,7 +117,7 @@ final class Shelf {
     return losses.get();
   }
 
-  /** Deletes each file that has been neither held nor retained for the time of grace. */
+  /** Deletes each file that has been neither held nor retained for the grace, or is damaged. */
   void sweep(Predicate<String> retained) throws IOException {
     List<Path> files = Disk.list(folder);
     unwantedSinceNanos.keySet().retainAll(Set.copyOf(files));
@@ -132,12 +132,18 @@ final class Shelf {
     synchronized (lockOf(name)) {
       if (held.containsKey(name)) return;
       long nowNanos = System.nanoTime();
-      if (nowNanos - unwantedSinceNanos.computeIfAbsent(file, _ -> nowNanos) > grace.toNanos()) {
+      long sinceNanos = unwantedSinceNanos.computeIfAbsent(file, _ -> nowNanos);
+      if (nowNanos - sinceNanos > grace.toNanos() || provesDamaged(name)) {
         Files.deleteIfExists(file);
         damaged.remove(name);
         forget(name);
       }
     }
+  }
+
+  /** Nothing else checks an unwanted file from before the start, and no reader can use it then. */
+  private boolean provesDamaged(String name) {
+    return !wasIntact(name) && !isIntact(name) && damaged.contains(name);
   }
 
   private void forget(String name) {
