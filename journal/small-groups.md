@@ -26,6 +26,8 @@ which is 10.5 µs an account, and each voter held 4.4 GB. That build had neither
 
 At 600,000 accounts in 30 lots, the hub's leader was killed with 15 results stored. Its successor had the groups 2.1 s later.
 
+A bank that left between a publication and its groups kept them pending, and `export` then waited half an hour for it. `GuestsRunTest` met that in one run of three. Such a bank now fails them at once.
+
 ## The method
 
 Louvain on the grain, with a reach of 16,384, recovered 5 to 10 points less than the best Leiden on three graphs of four. No reach suited all: households want a short one, and groups of a hundred a long one.

@@ -107,6 +107,8 @@ public final class Collector {
     }
     if (pending.hasLapsed(Instant.now())) {
       settle(pending.failed(Grouped.TOO_LATE));
+    } else if (hasLeft()) {
+      settle(pending.failed("this bank left the consortium before they came"));
     } else if (failures == MOST_FAILURES) {
       settle(pending.failed("this bank could not store them: see its leader's log"));
     } else if (slip instanceof Slip.Failure failure && failure.round() == round) {
@@ -120,6 +122,10 @@ public final class Collector {
         some.ask(voter.gateway().line(hub()), Node.monotonicMillis())
             .forEach(want -> voter.gateway().post(hub(), want.encode()));
     }
+  }
+
+  private boolean hasLeft() {
+    return !voter.node().consortium().members().has(voter.node().config().siteNumber());
   }
 
   private boolean isInRound() {
