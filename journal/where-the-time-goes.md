@@ -344,4 +344,4 @@ Those rounds' last table of labels ended at 182, 134 and 165 s, and the median o
 Segments had 30 KB here, so this is far milder than 1% of ordinary packets. The links between banks lost nothing.
 
 **Groups.** After round 2 they were ready at the hub in 225 s, and at all banks in 253. There were 90.7 million, of which 400,003 were listed, and they cost 994 MB, or 2.5 bytes an account. The hub's cores were 93% busy, and each voter kept 4.4 GB for them.
-After round 8 the hub's leader was killed at about 80 s, and its disk was lost. They were ready in 289 s, and 318 at the banks. They were not timed at 4fb7f68e, whose method differs.
+After round 8 the hub's leader was killed at about 80 s, and its disk was lost. They were ready in 289 s, and 318 at the banks. At 4fb7f68e, whose method differs, they were still pending at 185 s, when the machines were given back.
