@@ -81,9 +81,17 @@ class NewerFormatTest {
     scene.cluster().launch(node);
     Request read = Request.get("/v1/clusterings/1/" + path).withTimeout(Duration.ofSeconds(2));
     assertTrue(Tasks.await(PATIENCE, () -> endsOn(scene, bank, read)), kind);
-    String said = scene.log(node).lines().toList().getLast();
+    String said = lastWords(scene.log(node));
     assertTrue(said.startsWith(file + " is in a newer format"), said);
     assertArrayEquals(raised, Files.readAllBytes(file));
+  }
+
+  /** An engine that was just starting, as for pending groups, shares the node's log. */
+  private static String lastWords(String log) {
+    return log.lines()
+        .filter(line -> !line.equals("WARNING: Using incubator modules: jdk.incubator.vector"))
+        .toList()
+        .getLast();
   }
 
   private static boolean endsOn(Scene scene, String bank, Request read) {
@@ -136,7 +144,7 @@ class NewerFormatTest {
     int logged = scene.log(node).length();
     scene.cluster().launch(node);
     assertTrue(Tasks.await(PATIENCE, () -> !scene.cluster().isRunning(node)), file + " was taken");
-    String said = scene.log(node).substring(logged).lines().toList().getLast();
+    String said = lastWords(scene.log(node).substring(logged));
     // These are written in an older version until the level rises.
     int newest =
         Map.of("crosscut.transfers", 8, "crosscut.ledger", 11)
